@@ -1,5 +1,7 @@
 package io.fencelog.ledger;
 
+import io.fencelog.api.RecordView;
+
 /** Applies the operations on a single account: deposits, withdrawals and settings. */
 final class AccountRules {
     private final LedgerState state;
@@ -10,24 +12,24 @@ final class AccountRules {
         this.creditRules = creditRules;
     }
 
-    LedgerStatus applyDeposit(long currency, long account, long amount) {
+    LedgerStatus applyDeposit(RecordView record, long currency, long account, long amount) {
         Book book = state.books.openBook(currency);
-        if (!state.tryCredit(book, account, amount)) {
+        if (!state.tryCredit(record, book, account, amount)) {
             return LedgerStatus.OVERFLOW;
         }
         state.debitExternal(book, amount);
         return LedgerStatus.OK;
     }
 
-    LedgerStatus applyWithdrawal(long currency, long account, long amount) {
+    LedgerStatus applyWithdrawal(RecordView record, long currency, long account, long amount) {
         Book book = state.books.findBook(currency);
         LedgerStatus refusal = state.books.findDebitRefusal(book, account, amount);
         if (refusal != null) {
             return refusal;
         }
-        state.changeBalance(book, account, -amount);
+        state.changeBalance(record, book, account, -amount);
         state.debitExternal(book, -amount);
-        creditRules.payHeldCredits(book, account);
+        creditRules.payHeldCredits(record, book, account);
         return LedgerStatus.OK;
     }
 

@@ -35,7 +35,7 @@ final class Book {
 
     Book(long currency, LongConsumer growthListener) {
         this.currency = currency;
-        balances = new AccountTable(growthListener);
+        balances = new AccountTable(growthListener, true);
         heldAmounts = new AccountTable(growthListener);
         settings = new AccountTable(growthListener);
     }

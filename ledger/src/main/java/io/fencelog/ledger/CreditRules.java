@@ -17,7 +17,7 @@ final class CreditRules {
         int sourceShard = OperationLayout.getSourceShard(record.getArray(), record.getPayloadIndex());
         long pairNumber = OperationLayout.getPairNumber(record.getArray(), record.getPayloadIndex());
         if (state.credits == null) {
-            return applyClientCredit(sourceShard, pairNumber, account, amount);
+            return applyClientCredit(record, sourceShard, pairNumber, account, amount);
         }
         if (!state.isOtherShard(sourceShard)) {
             // A diverged source can send any payload, and an exception would halt every replica of this shard.
@@ -30,7 +30,7 @@ final class CreditRules {
         } else if (!record.isMessage() || state.credits.removeMissing(sourceShard, pairNumber, pairNumber) == 0) {
             return encodeCreditStatus(sourceShard, pairNumber);
         }
-        if (tryPayCredit(state.books.openBook(currency), sourceShard, account, amount)) {
+        if (tryPayCredit(record, state.books.openBook(currency), sourceShard, account, amount)) {
             return results.encode(LedgerStatus.OK);
         }
         state.credits.holdCredit(
@@ -81,25 +81,34 @@ final class CreditRules {
                         : LedgerStatus.ALREADY_CREDITED);
     }
 
-    /** Pays the held credits that fit after a debit of {@code account}. */
-    void payHeldCredits(Book book, long account) {
+    /** Pays the held credits that fit after a debit of {@code account}. They share one entry, unless their sum overflows. */
+    void payHeldCredits(RecordView record, Book book, long account) {
+        long pendingAmount = 0;
         while (state.credits != null && state.credits.hasHeldCredits()) {
-            HeldCredits.HeldCredit credit =
-                    state.credits.releaseCredit(book.currency, account, book.getHeadroom(account));
+            long headroom = Long.MAX_VALUE - Math.max(0, book.balances.get(account) + pendingAmount);
+            HeldCredits.HeldCredit credit = state.credits.releaseCredit(book.currency, account, headroom);
             if (credit == null) {
-                return;
+                break;
             }
-            tryPayCredit(book, credit.sourceShard(), account, credit.amount());
+            if (credit.amount() > Long.MAX_VALUE - pendingAmount) {
+                state.changeBalance(record, book, account, pendingAmount);
+                pendingAmount = 0;
+            }
+            pendingAmount += credit.amount();
+            state.postIncoming(book, credit.sourceShard(), credit.amount());
+        }
+        if (pendingAmount > 0) {
+            state.changeBalance(record, book, account, pendingAmount);
         }
     }
 
     /** The rule before {@link LedgerStateMachine#onMessagesEnabled}: the next pair number is posted, and stays unused if it overflows. */
-    private byte[] applyClientCredit(int sourceShard, long pairNumber, long account, long amount) {
+    private byte[] applyClientCredit(RecordView record, int sourceShard, long pairNumber, long account, long amount) {
         if (!state.isOtherShard(sourceShard)
                 || pairNumber != state.internalAccounts.getCreditedCount(sourceShard) + 1) {
             return encodeCreditStatus(sourceShard, pairNumber);
         }
-        if (!tryPayCredit(state.books.unnamed, sourceShard, account, amount)) {
+        if (!tryPayCredit(record, state.books.unnamed, sourceShard, account, amount)) {
             return results.encode(LedgerStatus.OVERFLOW);
         }
         state.internalAccounts.setCreditedCount(sourceShard, pairNumber);
@@ -114,8 +123,8 @@ final class CreditRules {
     }
 
     /** Moves {@code amount} from a clearing account to {@code account}, or returns false if that would overflow. */
-    private boolean tryPayCredit(Book book, int sourceShard, long account, long amount) {
-        boolean paid = state.tryCredit(book, account, amount);
+    private boolean tryPayCredit(RecordView record, Book book, int sourceShard, long account, long amount) {
+        boolean paid = state.tryCredit(record, book, account, amount);
         if (paid) {
             state.postIncoming(book, sourceShard, amount);
         }

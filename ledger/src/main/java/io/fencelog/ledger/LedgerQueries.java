@@ -16,7 +16,7 @@ final class LedgerQueries {
 
     byte[] answerQuery(byte[] query) {
         Limits.checkRange("query length", query.length, 1, Limits.MAX_PAYLOAD_BYTES);
-        Limits.checkRange("query type", query[0], LedgerQuery.BALANCES, LedgerQuery.CURRENCY_TOTALS);
+        Limits.checkRange("query type", query[0], LedgerQuery.BALANCES, LedgerQuery.LAST_OFFSET);
         return switch (query[0]) {
             case LedgerQuery.BALANCES -> encodeBalances(LedgerQuery.decodeAccounts(query));
             case LedgerQuery.CREDIT_STATUS -> {
@@ -25,10 +25,7 @@ final class LedgerQueries {
                         .encodeCreditStatus(input.getInt(), input.getLong())
                         .clone();
             }
-            case LedgerQuery.ACCOUNT -> {
-                ByteBuffer input = openFields("account", query, LedgerQuery.ACCOUNT_BYTES);
-                yield getAccount(input.getLong(), input.getLong()).encode();
-            }
+            case LedgerQuery.ACCOUNT, LedgerQuery.LAST_OFFSET -> encodeAccount(query);
             case LedgerQuery.CURRENCY_TOTALS ->
                 getCurrencyTotals(openFields("currencies", query, LedgerQuery.CURRENCY_TOTALS_BYTES)
                                 .getInt())
@@ -64,16 +61,25 @@ final class LedgerQueries {
         return state.internalAccounts.getTotals(state.books.unnamed.balances.size());
     }
 
-    private AccountState getAccount(long account, long currency) {
+    private byte[] encodeAccount(byte[] query) {
+        ByteBuffer input = openFields("account", query, LedgerQuery.ACCOUNT_BYTES);
+        long account = input.getLong();
+        long currency = input.getLong();
         state.checkLocalAccount(account);
         Currencies.decodeName(currency);
         Book book = state.books.findBook(currency);
+        if (query[0] == LedgerQuery.LAST_OFFSET) {
+            return OperationLayout.wrap(new byte[Long.BYTES])
+                    .putLong(book.balances.getLastOffset(account))
+                    .array();
+        }
         return new AccountState(
-                book.balances.get(account),
-                book.heldAmounts.get(account),
-                book.getAvailable(account),
-                book.getOverdraftLimit(account),
-                state.books.isFrozen(book, account));
+                        book.balances.get(account),
+                        book.heldAmounts.get(account),
+                        book.getAvailable(account),
+                        book.getOverdraftLimit(account),
+                        state.books.isFrozen(book, account))
+                .encode();
     }
 
     private CurrencyTotals.Page getCurrencyTotals(int firstIndex) {

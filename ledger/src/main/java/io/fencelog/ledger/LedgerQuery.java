@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * status:   int8 4, int32 sourceShard, int64 pairNumber; answered with a {@link LedgerResult}
  * account:  int8 5, int64 account, int64 currency; answered with {@link AccountState}
  * currency: int8 6, int32 firstIndex; answered with a {@link CurrencyTotals.Page}
+ * last:     int8 7, int64 account, int64 currency; answered with the int64 offset of its last entry
  * </pre>
  */
 public final class LedgerQuery {
@@ -27,6 +28,7 @@ public final class LedgerQuery {
     static final byte CREDIT_STATUS = 4;
     static final byte ACCOUNT = 5;
     static final byte CURRENCY_TOTALS = 6;
+    static final byte LAST_OFFSET = 7;
     static final int CREDIT_STATUS_BYTES = 1 + Integer.BYTES + Long.BYTES;
     static final int ACCOUNT_BYTES = 1 + 2 * Long.BYTES;
     static final int CURRENCY_TOTALS_BYTES = 1 + Integer.BYTES;
@@ -52,9 +54,23 @@ public final class LedgerQuery {
 
     /** Returns the query for one account in {@code currency}; see {@link AccountState#decode}. */
     public static byte[] encodeAccount(long account, @Nullable String currency) {
+        return encodeAccountQuery(ACCOUNT, account, currency);
+    }
+
+    /** Returns the query for where the statement of a balance starts; see {@link #decodeLastOffset}. */
+    public static byte[] encodeLastOffset(long account, @Nullable String currency) {
+        return encodeAccountQuery(LAST_OFFSET, account, currency);
+    }
+
+    /** Returns the offset of the last entry, as {@link io.fencelog.api.RecordLink#previousOffset} has it. */
+    public static long decodeLastOffset(byte[] answer) {
+        return decodeBalance(answer);
+    }
+
+    private static byte[] encodeAccountQuery(byte type, long account, @Nullable String currency) {
         Accounts.checkAccount("account", account);
         return OperationLayout.wrap(new byte[ACCOUNT_BYTES])
-                .put(ACCOUNT)
+                .put(type)
                 .putLong(account)
                 .putLong(Currencies.encodeName(currency))
                 .array();

@@ -1,6 +1,8 @@
 package io.fencelog.ledger;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.RecordLink;
+import io.fencelog.api.RecordView;
 import io.fencelog.api.StateMachine.Snapshot;
 import io.fencelog.api.table.Hashing;
 import java.io.DataInput;
@@ -117,16 +119,26 @@ final class LedgerState {
     }
 
     /** Adds {@code amount} to a balance, or returns false if it would overflow. */
-    boolean tryCredit(Book book, long account, long amount) {
+    boolean tryCredit(RecordView record, Book book, long account, long amount) {
         boolean fits = amount <= book.getHeadroom(account);
         if (fits) {
-            changeBalance(book, account, amount);
+            changeBalance(record, book, account, amount);
         }
         return fits;
     }
 
-    void changeBalance(Book book, long account, long change) {
-        book.balances.put(account, book.balances.get(account) + change);
+    /** From machine version 2, each call adds a link to {@code record}, which {@link StatementEntry#decodeEntries} reads as one entry. */
+    void changeBalance(RecordView record, Book book, long account, long change) {
+        long balance = book.balances.get(account) + change;
+        if (record.getMachineVersion() < LedgerStateMachine.VERSION) {
+            book.balances.put(account, balance);
+        } else {
+            boolean isPrimary = account == OperationLayout.getAccount(record.getArray(), record.getPayloadIndex());
+            record.addLink(
+                    isPrimary ? RecordLink.PRIMARY : account,
+                    book.balances.putEntry(account, balance, record.getOffset()),
+                    balance);
+        }
         internalAccounts.addToBalanceSum(change);
         book.addToSum(Book.BALANCE_SUM, change);
     }

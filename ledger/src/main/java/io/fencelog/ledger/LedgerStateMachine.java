@@ -30,7 +30,7 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     /** With more shards, too few credit accounts are local to repay a load for each transfer. */
     private static final int MAX_SHARDS_FOR_CREDIT_PREFETCH = 8;
 
-    private static final int VERSION = 2;
+    static final int VERSION = 2;
 
     /** The replicated format of the first release whose nodes all support {@link #VERSION}. */
     private static final int FIRST_FORMAT_OF_VERSION = 5;
@@ -259,14 +259,15 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
                 paymentRules.applyTransfer(record, currency, account, amount);
             case OperationLayout.CREDIT, OperationLayout.LEG_CREDIT ->
                 creditRules.applyCredit(record, currency, account, amount);
-            case OperationLayout.WITHDRAWAL -> results.encode(accountRules.applyWithdrawal(currency, account, amount));
+            case OperationLayout.WITHDRAWAL ->
+                results.encode(accountRules.applyWithdrawal(record, currency, account, amount));
             case OperationLayout.ACCOUNT_SETTINGS ->
                 results.encode(
                         accountRules.applySettings(currency, account, amount, OperationLayout.getFrozen(array, index)));
             case OperationLayout.HOLD -> results.encode(holdRules.applyHold(record, currency, account, amount));
             case OperationLayout.CAPTURE -> holdRules.applyCapture(record, currency, account);
             case OperationLayout.VOID -> results.encode(holdRules.applyVoid(record));
-            default -> results.encode(accountRules.applyDeposit(currency, account, amount));
+            default -> results.encode(accountRules.applyDeposit(record, currency, account, amount));
         };
     }
 

@@ -52,8 +52,8 @@ final class PaymentRules {
             debitAmount += payee == debitAccount ? 0 : OperationLayout.getLegAmount(array, index, legIndex);
         }
         if (debitAmount > 0) {
-            state.changeBalance(book, debitAccount, -debitAmount);
-            creditRules.payHeldCredits(book, debitAccount);
+            state.changeBalance(record, book, debitAccount, -debitAmount);
+            creditRules.payHeldCredits(record, book, debitAccount);
         }
         byte[] result = results.startResult(LedgerStatus.OK, sendsCredit ? legCount : 0);
         for (int legIndex = 0; legIndex < legCount; legIndex++) {
@@ -98,7 +98,7 @@ final class PaymentRules {
         int targetShard = legShards[legIndex];
         if (targetShard == state.shard) {
             if (payee != debitAccount) {
-                state.changeBalance(book, payee, amount);
+                state.changeBalance(record, book, payee, amount);
             }
             return 0;
         }
