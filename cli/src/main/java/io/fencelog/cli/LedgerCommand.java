@@ -31,7 +31,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "ledger",
         description = "Moves money and reads balances. Amounts are positive integers in minor units.",
-        subcommands = LedgerReplayCommand.class)
+        subcommands = {LedgerStatementCommand.class, LedgerTailCommand.class, LedgerReplayCommand.class})
 final class LedgerCommand {
     private static final String LEGS_LABEL = "CREDIT_ACCOUNT AMOUNT...";
     private static final String LEGS_DESCRIPTION =
@@ -43,10 +43,9 @@ final class LedgerCommand {
             footer = "Example: fencelog ledger deposit 1001 5000")
     int deposit(
             @Mixin PostingOptions posting,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            @Mixin AmountParameters parameters)
             throws IOException {
-        return posting.post(currency -> new LedgerOperation.Deposit(account, amount, currency));
+        return posting.post(currency -> new LedgerOperation.Deposit(parameters.account.getNumber(), parameters.amount, currency));
     }
 
     @Command(
@@ -55,10 +54,9 @@ final class LedgerCommand {
             footer = "Example: fencelog ledger withdraw 1001 2000 --currency EUR")
     int withdraw(
             @Mixin PostingOptions posting,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            @Mixin AmountParameters parameters)
             throws IOException {
-        return posting.post(currency -> new LedgerOperation.Withdrawal(account, amount, currency));
+        return posting.post(currency -> new LedgerOperation.Withdrawal(parameters.account.getNumber(), parameters.amount, currency));
     }
 
     @Command(
@@ -97,14 +95,13 @@ final class LedgerCommand {
                             paramLabel = "DURATION",
                             description = "The timeout of the hold.")
                     Duration timeout,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            @Mixin AmountParameters parameters)
             throws IOException {
         if (!posting.clientId.hasIdempotencyKey()) {
             throw new UsageException("a hold needs --idempotency-key, which names it");
         }
         return posting.post(currency ->
-                new LedgerOperation.Hold(account, amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
+                new LedgerOperation.Hold(parameters.account.getNumber(), parameters.amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
     }
 
     @Command(
@@ -166,27 +163,21 @@ final class LedgerCommand {
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
     void printBalance(
-            @Mixin ClusterOptions cluster,
-            @Mixin CurrencyOption currency,
-            @Mixin Output output,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
+@Mixin AccountOptions options)
             throws IOException {
-        long balance = readAccount(cluster, account, currency.getName()).balance();
-        output.printResult(Map.of("account", account, "balance", balance), Long.toString(balance));
+        long balance = options.readAccount().balance();
+        options.output.printResult(Map.of("account", options.account.getNumber(), "balance", balance), Long.toString(balance));
     }
 
     @Command(
             name = "account",
             description = "Reads an account's balance, held and available amounts, and settings linearizably.")
     void printAccount(
-            @Mixin ClusterOptions cluster,
-            @Mixin CurrencyOption currency,
-            @Mixin Output output,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
+@Mixin AccountOptions options)
             throws IOException {
         ObjectNode json =
-                AccountJson.create(account, currency.getName(), readAccount(cluster, account, currency.getName()));
-        output.printResult(
+                AccountJson.create(options.account.getNumber(), options.currency.getName(), options.readAccount());
+        options.output.printResult(
                 json,
                 json.propertyStream()
                         .map(field -> field.getKey() + "=" + field.getValue().asString())
@@ -291,14 +282,6 @@ final class LedgerCommand {
         try (FencelogTransport transport = cluster.connectTransport()) {
             int pairCount = confirmed ? LedgerAudit.acceptLosses(transport).join() : 0;
             output.printResult(Map.of("pairCount", pairCount), "Accepted the losses of " + pairCount + " shard pairs.");
-        }
-    }
-
-    private static AccountState readAccount(ClusterOptions cluster, long account, @Nullable String currency)
-            throws IOException {
-        UsageException.checkMinimum("account", account, 0);
-        try (FencelogTransport transport = cluster.connectTransport()) {
-            return LedgerClient.getAccount(transport, account, currency).join();
         }
     }
 

@@ -1,5 +1,6 @@
 package io.fencelog.cli;
 
+import java.util.function.Function;
 import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.Never;
@@ -13,7 +14,7 @@ import io.fencelog.ledger.Leg;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyScope;
 import io.fencelog.server.http.JsonIntegers;
-import io.fencelog.server.http.LedgerFields;
+import io.fencelog.ledger.client.LedgerFields;
 import io.fencelog.server.http.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -126,12 +127,22 @@ final class RecordFormat {
 
     /** Prints one line per record, in a single write. */
     void printRecords(Output output, List<LogRecord> records) {
+        printLines(output, records, this::createRecordFields, this::formatRecord);
+    }
+
+    /** Prints one line for each map of {@link LedgerFields}, in a single write. */
+    static void printFields(Output output, List<Map<String, Object>> maps) {
+        printLines(output, maps, fields -> fields, RecordFormat::formatFields);
+    }
+
+    private static <T> void printLines(
+            Output output, List<T> values, Function<T, Object> jsonFormat, Function<T, String> textFormat) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
-        for (LogRecord record : records) {
+        for (T value : values) {
             lines.writeBytes(
                     output.json
-                            ? JsonIntegers.MAPPER.writeValueAsBytes(createRecordFields(record))
-                            : formatRecord(record).getBytes(StandardCharsets.UTF_8));
+                            ? JsonIntegers.MAPPER.writeValueAsBytes(jsonFormat.apply(value))
+                            : textFormat.apply(value).getBytes(StandardCharsets.UTF_8));
             lines.write('\n');
         }
         System.out.writeBytes(lines.toByteArray());
@@ -150,9 +161,13 @@ final class RecordFormat {
             return line + " key=" + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="
                     + formatResult(record.result());
         }
-        operation.forEach(
-                (name, value) -> line.append(' ').append(name).append('=').append(formatField(name, value)));
-        return line.toString();
+        return line + " " + formatFields(operation);
+    }
+
+    private static String formatFields(Map<String, Object> fields) {
+        return fields.entrySet().stream()
+                .map(field -> field.getKey() + "=" + formatField(field.getKey(), field.getValue()))
+                .collect(Collectors.joining(" "));
     }
 
     /** Quotes an idempotency key, which may contain spaces. */

@@ -48,6 +48,10 @@ class ArchivedReadsTest {
                     .contains("trimOffset=1");
 
             assertThat(runCommand(0, "read --shard 0 --from 0" + options)).containsSubsequence("first", "second");
+            assertThat(runCommand(0, "ledger statement 1" + options))
+                    .containsSubsequence("balanceAfter=120", "second", "balanceAfter=100", "first", "no earlier entry");
+            assertThat(runCommand(0, "ledger tail --cursor start --limit 2" + options))
+                    .containsSubsequence("first", "second");
             for (int nodeId = 1; nodeId <= 3; nodeId++) {
                 URI uri = URI.create("http://127.0.0.1:%d/v1/shards/0/records?from=0"
                         .formatted(

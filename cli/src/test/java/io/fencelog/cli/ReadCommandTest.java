@@ -69,6 +69,30 @@ class ReadCommandTest {
                 .allMatch(line -> line.contains(" account=1 "));
     }
 
+    @Test
+    void consumerContinuesAfterItsLastPrintedEvent() {
+        assertThat(runCommand("ledger tail --consumer warehouse --limit 5").lines()).hasSize(5);
+
+        assertThat(runCommand("ledger tail --consumer warehouse --limit 1"))
+                .matches("shard=0 offset=5 timestampMillis=\\d+ requestId=teller:\\S+ operation=deposit account=1 amount=1 result=ok\n");
+        assertThat(runCommand("ledger tail --consumer warehouse --cursor start --limit 1 --json"))
+                .startsWith("{\"shard\":0,\"offset\":0,");
+        CommandRunner.captureOutput(2, "ledger tail --cursor x --servers " + cluster.getServers());
+    }
+
+    @Test
+    void statementPrintsOnePage() {
+        assertThat(runCommand("ledger statement 1 --limit 2").lines())
+                .map(line -> line.replaceAll(" (timestampMillis|requestId)=\\S+", ""))
+                .containsExactly(
+                        "offset=2205 operation=deposit amount=1 balanceAfter=3",
+                        "offset=1105 operation=deposit amount=1 balanceAfter=2",
+                        "nextBefore=1105");
+        assertThat(runCommand("ledger statement 1 --before 1105 --json"))
+                .startsWith("{\"account\":1,\"entries\":[{\"offset\":5,")
+                .doesNotContain("nextBefore");
+    }
+
     private static String runCommand(String command) {
         return CommandRunner.captureOutput(ExitCodes.SUCCESS, command + " --servers " + cluster.getServers());
     }

@@ -1,9 +1,13 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.HistoryLostException;
+import io.fencelog.api.OffsetTrimmedException;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.ShardDescription;
+import io.fencelog.api.internal.Futures;
 import io.fencelog.client.LogOperations;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -46,5 +50,16 @@ record ClientLedgerCalls(LogOperations log, long generation, Supplier<Completabl
     @Override
     public boolean hasCode(Throwable failure, ErrorCode code) {
         return LedgerRecords.hasCode(failure, code);
+    }
+
+    @Override
+    public FailureDetails findDetails(Throwable failure) {
+        Throwable cause = Futures.unwrapFailure(failure);
+        if (cause instanceof OffsetTrimmedException trimmed) {
+            return new FailureDetails.RetainedRecords(trimmed.getFirstRetainedOffset());
+        }
+        return cause instanceof HistoryLostException loss
+                ? new FailureDetails.SurvivingHistory(loss.getGeneration(), loss.getSurvivingOffset())
+                : new FailureDetails.None();
     }
 }

@@ -44,6 +44,21 @@ public final class KeyedLedgerClient {
         return LedgerClient.getAccount(log, account, currency);
     }
 
+    /** Reads the newest {@link Statement#DEFAULT_LIMIT} entries of an account. */
+    public CompletableFuture<Statement> readStatement(long account, @Nullable String currency) {
+        return readStatement(account, currency, Statement.DEFAULT_LIMIT, Statement.NEWEST);
+    }
+
+    /**
+     * Reads the entries of an account below the offset {@code before} linearizably, newest first. A page exceeds {@code limit} only if a
+     * single record has more entries.
+     *
+     * @param before {@link Statement#NEWEST}, or the offset of an entry, such as {@link Statement#nextBefore}
+     */
+    public CompletableFuture<Statement> readStatement(long account, @Nullable String currency, int limit, long before) {
+        return new ClientLedgerCalls(log.withoutSession()).readStatement(account, currency, limit, before);
+    }
+
     public CompletableFuture<LedgerOutcome> deposit(String idempotencyKey, long account, long amount) {
         return deposit(idempotencyKey, account, amount, NO_MEMO);
     }

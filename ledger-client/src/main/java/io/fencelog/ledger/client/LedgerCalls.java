@@ -6,6 +6,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
 import io.fencelog.ledger.CreditCalls;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.PairRanges;
@@ -14,8 +15,9 @@ import io.fencelog.protocol.Request;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The calls of the audit, of a wait for a credit and of a lookup, which the Java client and a node's HTTP API share. Applications need not implement it. */
+/** The calls of the audit, a wait for a credit, a lookup, a statement and the feed, which the Java client and a node's HTTP API share. Applications need not implement it. */
 public interface LedgerCalls extends CreditCalls {
     int getShardCount();
 
@@ -25,11 +27,24 @@ public interface LedgerCalls extends CreditCalls {
     /** Returns whether the {@code failure} of a {@link #call} is a refusal with {@code code}. */
     boolean hasCode(Throwable failure, ErrorCode code);
 
+    /** Returns where a read can continue after {@code failure}: {@code RetainedRecords}, {@code SurvivingHistory} or {@code None}. */
+    FailureDetails findDetails(Throwable failure);
+
+    /** Returns whether nobody may be waiting for the answer any more, which ends a long wait. */
+    default boolean isCallerGone() {
+        return false;
+    }
+
     /** Returns the generation to which the pair numbers of {@link #awaitDelivery} belong. */
     long generation();
 
     /** Returns the check that follows a wait if the source has lost history. It fails unless the awaited transfer has that pair number. */
     Supplier<CompletableFuture<?>> transferCheck();
+
+    @Override
+    default long findSurvivingOffset(Throwable failure) {
+        return findDetails(failure) instanceof FailureDetails.SurvivingHistory history ? history.survivingOffset() : -1;
+    }
 
     @Override
     default CompletableFuture<Verdict> awaitDelivery(int sourceShard, int targetShard, long pairNumber) {
@@ -58,6 +73,26 @@ public interface LedgerCalls extends CreditCalls {
 
     default CompletableFuture<PairRanges> describePair(int shard, int otherShard) {
         return call(shard, new Request.DescribePair(otherShard)).thenApply(PairRanges::decode);
+    }
+
+    /** See {@link KeyedLedgerClient#readStatement(long, String, int, long)}. */
+    default CompletableFuture<Statement> readStatement(
+            long account, @Nullable String currency, int limit, long before) {
+        return new StatementReader(this, account, currency, limit, before).readPage();
+    }
+
+    /** See {@link LedgerFeed#findCursor}. */
+    default CompletableFuture<FeedCursor> findFeedCursor(String text) {
+        return switch (text) {
+            case "", LedgerFeed.START -> FeedReader.findStart(this);
+            case LedgerFeed.END -> FeedReader.findEnd(this);
+            default -> CompletableFuture.completedFuture(FeedReader.checkCursor(this, FeedCursor.parse(text)));
+        };
+    }
+
+    /** See {@link LedgerFeed#readEvents}. */
+    default CompletableFuture<EventPage> readEvents(FeedCursor cursor, int limit, long waitMillis) {
+        return new FeedReader(this, cursor, limit).readPage(waitMillis);
     }
 
     /** Reads the record of a verdict. If the shard has lost history since, another record may have its offset, which fails the call. */

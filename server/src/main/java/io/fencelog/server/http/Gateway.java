@@ -97,12 +97,15 @@ final class Gateway {
                     int remainingMillis = (int) (deadlineMillis - TimeSource.SYSTEM.getMonotonicMillis());
                     // A channel that is not read reports no EOF. The limit on connections bounds their single polls.
                     boolean mayBeClosed =
-                            (hasPipelinedPolls && !channel.config().isAutoRead())
-                                    || (channel instanceof DuplexChannel socket && socket.isInputShutdown());
+                            (hasPipelinedPolls && !channel.config().isAutoRead()) || isInputClosed();
                     return page.endOffset() > read.fromOffset() || remainingMillis <= 0 || mayBeClosed
                             ? CompletableFuture.completedFuture(page)
                             : pollRepeatedly(shard, copyWithWait(read, remainingMillis));
                 });
+    }
+
+    boolean isInputClosed() {
+        return channel instanceof DuplexChannel socket && socket.isInputShutdown();
     }
 
     private static Request.Read copyWithWait(Request.Read read, int waitMillis) {

@@ -5,6 +5,7 @@ import io.fencelog.api.RecordPage;
 import io.fencelog.api.ShardDescription;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.ledger.client.LedgerCalls;
+import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.RecordPages;
 import io.fencelog.protocol.Reply;
@@ -41,8 +42,21 @@ record GatewayLedgerCalls(Gateway gateway, long generation, Supplier<Completable
     }
 
     @Override
-    public long findSurvivingOffset(Throwable failure) {
-        return failure instanceof ApiException refusal ? refusal.getField("survivingOffset", -1) : -1;
+    public FailureDetails findDetails(Throwable failure) {
+        if (!(Futures.unwrapFailure(failure) instanceof ApiException refusal)) {
+            return new FailureDetails.None();
+        }
+        long trimOffset = refusal.getField("trimOffset", -1);
+        long survivingOffset = refusal.getField("survivingOffset", -1);
+        if (survivingOffset >= 0) {
+            return new FailureDetails.SurvivingHistory(refusal.getField("generation", 0), survivingOffset);
+        }
+        return trimOffset >= 0 ? new FailureDetails.RetainedRecords(trimOffset) : new FailureDetails.None();
+    }
+
+    @Override
+    public boolean isCallerGone() {
+        return gateway.isInputClosed();
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.fencelog.server.http;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.ledger.client.FeedCursor;
 import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.server.config.ClusterConfig;
@@ -24,6 +25,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObjectDecoder;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -122,6 +124,7 @@ public final class HttpListener implements AutoCloseable {
                         LogRoutes.ROUTES,
                         RetentionRoutes.ROUTES,
                         MessageRoutes.ROUTES,
+                        new HistoryRoutes().listRoutes(),
                         new AuditRoutes().listRoutes(),
                         SessionRoutes.ROUTES,
                         statusRoutes.getRoutes(),
@@ -227,6 +230,11 @@ public final class HttpListener implements AutoCloseable {
         BufferBudget budget = new BufferBudget(
                 port.bufferedBytes(), config.getLimit(Limit.MAX_CONNECTION_BUFFER_BYTES), port.maxBufferBytes());
         InputQueue input = new InputQueue(budget);
+        // A request line may have a cursor of the feed.
+        HttpDecoderConfig decoderConfig = new HttpDecoderConfig()
+                .setMaxInitialLineLength(Math.max(
+                        HttpObjectDecoder.DEFAULT_MAX_INITIAL_LINE_LENGTH,
+                        2 * config.shards() * FeedCursor.MAX_LENGTH_PER_SHARD));
         HttpConnection connection = new HttpConnection(router, this::createGateway, exporter, budget, input);
         channel.pipeline()
                 .addLast(
@@ -241,7 +249,7 @@ public final class HttpListener implements AutoCloseable {
                                         config.getLimit(Limit.MAX_IDLE_MILLIS),
                                         TimeUnit.MILLISECONDS)),
                         input,
-                        new HttpServerCodec(new HttpDecoderConfig(), MAX_CODEC_PIPELINE_DEPTH),
+                        new HttpServerCodec(decoderConfig, MAX_CODEC_PIPELINE_DEPTH),
                         new BodyAggregator(port.maxBodyBytes(), connection, budget),
                         connection);
     }

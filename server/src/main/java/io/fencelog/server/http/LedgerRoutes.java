@@ -10,6 +10,7 @@ import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.ledger.client.LedgerFields;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;

@@ -39,8 +39,8 @@ final class LogRoutes {
             Route.of("GET /v1/shards/{shard}/records?from&generation&limit&waitMillis&settle", LogRoutes::readRecords),
             Route.of("POST /v1/shards/{shard}/query?settle", LogRoutes::queryStateMachine, "query"));
 
-    private static final int DEFAULT_PAGE_RECORDS = 100;
-    private static final int MAX_WAIT_MILLIS = 30_000;
+    static final int DEFAULT_PAGE_RECORDS = 100;
+    static final int MAX_WAIT_MILLIS = 30_000;
 
     // These two bound the time for which rendering one page occupies an HTTP thread.
     private static final int MAX_PAGE_RECORDS = 10_000;

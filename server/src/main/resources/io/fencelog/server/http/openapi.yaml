@@ -726,6 +726,53 @@ paths:
                   frozen: {type: boolean}
                   outcome: {$ref: '#/components/schemas/Outcome'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/accounts/{account}/entries:
+    get:
+      operationId: readStatement
+      tags: [ledger]
+      summary: Reads the entries of an account in one currency linearizably, newest first
+      parameters:
+        - $ref: '#/components/parameters/account'
+        - $ref: '#/components/parameters/currency'
+        - $ref: '#/components/parameters/entryLimit'
+        - $ref: '#/components/parameters/before'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [account, entries]
+                properties:
+                  account: {$ref: '#/components/schemas/Int64'}
+                  currency: {$ref: '#/components/schemas/Currency'}
+                  entries: {type: array, items: {$ref: '#/components/schemas/StatementEntry'}}
+                  nextBefore: {type: integer, format: int64, minimum: 0, description: Absent on the last page}
+                  historyCut: {type: string, enum: [trim, upgrade, loss], description: Why the entries before these cannot be read}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/events:
+    get:
+      operationId: readEvents
+      tags: [ledger]
+      summary: Reads the decoded records of all shards, in the order of each shard. After an error, repeat the call with the same cursor
+      parameters:
+        - $ref: '#/components/parameters/cursor'
+        - $ref: '#/components/parameters/eventLimit'
+        - $ref: '#/components/parameters/waitMillis'
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [events, nextCursor, hasMore]
+                properties:
+                  events: {type: array, items: {$ref: '#/components/schemas/LedgerEvent'}}
+                  nextCursor: {type: string}
+                  hasMore: {type: boolean, description: Whether a shard had further events}
+        default: {$ref: '#/components/responses/Error'}
   /v1/ledger/audit:
     get:
       operationId: runAudit
@@ -1176,6 +1223,10 @@ components:
     idempotencyKeyQuery: {name: idempotencyKey, in: query, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
     recordKey: {name: key, in: query, description: The key of the record, schema: {type: string}}
     recordKeyBase64: {name: keyBase64, in: query, description: In place of key, schema: {$ref: '#/components/schemas/Base64'}}
+    entryLimit: {name: limit, in: query, description: 'The most entries, unless one record has more. A page also ends at 1,000', schema: {type: integer, minimum: 1, default: 50}}
+    before: {name: before, in: query, description: 'The offset of an entry, such as nextBefore', schema: {type: integer, format: int64, minimum: 0}}
+    eventLimit: {name: limit, in: query, description: 'The most events. A page also ends at 10,000 events or about 1 MiB', schema: {type: integer, minimum: 1, default: 100}}
+    cursor: {name: cursor, in: query, description: 'A nextCursor; start for the oldest readable events; or end', schema: {type: string, default: start}}
     from:
       name: from
       in: query
@@ -1291,6 +1342,8 @@ components:
               condition: {type: string, description: 'With CONDITION_REQUIRED, the query parameter and its current value'}
               currentEpoch: {type: integer, format: int64, minimum: 0, description: 'With EPOCH_MISMATCH'}
               trimOffset: {type: integer, format: int64, minimum: 0, description: 'With OFFSET_TRIMMED'}
+              shard: {type: integer, minimum: 0, description: The shard on which the feed has a gap}
+              resumeCursor: {type: string, description: The cursor that continues the feed after that gap}
               survivingOffset: {type: integer, format: int64, minimum: 0, description: 'With HISTORY_LOST of a read or checkpoint: the first lost offset'}
               generation: {$ref: '#/components/schemas/Generation'}
   schemas:
@@ -1330,6 +1383,51 @@ components:
         properties:
           creditAccount: {$ref: '#/components/schemas/Int64'}
           amount: {$ref: '#/components/schemas/Int64'}
+    StatementEntry:
+      type: object
+      required: [offset, timestampMillis, operation, amount, balanceAfter]
+      properties:
+        offset: {type: integer, format: int64, minimum: 0}
+        timestampMillis: {type: integer, format: int64}
+        operation: {type: string, enum: [deposit, withdrawal, transfer, capture, credit, held_credits]}
+        amount: {$ref: '#/components/schemas/Int64', description: Negative for a debit}
+        balanceAfter: {$ref: '#/components/schemas/Int64'}
+        debitAccount: {$ref: '#/components/schemas/Int64', description: The payer of a credit}
+        creditAccount: {$ref: '#/components/schemas/Int64', description: The payee of a payment with one leg}
+        legs: {$ref: '#/components/schemas/Legs'}
+        idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'That of the payment, also for its credit'}
+        holdKey: {$ref: '#/components/schemas/IdempotencyKey'}
+        requestId: {$ref: '#/components/schemas/RequestId', description: 'That of the payment, also for its credit'}
+    LedgerEvent:
+      type: object
+      description: Besides its position, it has the fields of the call that posted it. It has moved money only if its result is ok
+      required: [shard, offset, timestampMillis, requestId, result]
+      properties:
+        shard: {type: integer, minimum: 0}
+        offset: {type: integer, format: int64, minimum: 0}
+        timestampMillis: {type: integer, format: int64}
+        requestId: {$ref: '#/components/schemas/RequestId'}
+        idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'For a credit, that of its payment'}
+        operation: {type: string, enum: [deposit, withdrawal, transfer, credit, hold, capture, void, account_settings], description: Absent if the payload is no operation}
+        account: {$ref: '#/components/schemas/Int64'}
+        debitAccount: {$ref: '#/components/schemas/Int64'}
+        creditAccount: {$ref: '#/components/schemas/Int64'}
+        legs: {$ref: '#/components/schemas/Legs'}
+        amount: {$ref: '#/components/schemas/Int64'}
+        currency: {$ref: '#/components/schemas/Currency'}
+        holdKey: {$ref: '#/components/schemas/IdempotencyKey'}
+        timeoutMillis: {type: integer, format: int64}
+        overdraftLimit: {$ref: '#/components/schemas/Int64'}
+        frozen: {type: boolean}
+        memo: {$ref: '#/components/schemas/Base64'}
+        pairNumber: {type: integer, format: int64}
+        pairNumbers: {type: array, items: {type: integer, format: int64}}
+        sourceShard: {type: integer, minimum: 0}
+        transferOffset: {type: integer, format: int64, minimum: 0}
+        transferRequestId: {$ref: '#/components/schemas/RequestId'}
+        legIndex: {type: integer, minimum: 0}
+        legCount: {type: integer, minimum: 2}
+        result: {$ref: '#/components/schemas/LedgerStatus'}
     Sum:
       description: An integer of up to 128 bits, which is a decimal string beyond 2^53 - 1
       oneOf: [{type: integer}, {type: string, pattern: '^-?[0-9]+$'}]

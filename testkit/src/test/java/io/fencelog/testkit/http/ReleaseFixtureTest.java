@@ -1,5 +1,7 @@
 package io.fencelog.testkit.http;
 
+import io.fencelog.ledger.client.FeedCursor;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.LogRecord;
@@ -67,6 +69,7 @@ class ReleaseFixtureTest {
         checkPayments(node, "late", 4);
         node.call("GET /v1/ledger/accounts/1").assertAccount(1, 780);
         node.call("GET /v1/ledger/accounts/4").assertAccount(4, 220);
+        node.call("GET /v1/ledger/accounts/4/entries").assertBody("{'account':4,'entries':[],'historyCut':'upgrade'}");
         assertThat(node.call("GET /v1/shards/0/records?from=0").assertSuccess().get("records"))
                 .hasSize(4);
         JsonNode shard = node.call("GET /v1/shards/1").assertSuccess();
@@ -82,6 +85,16 @@ class ReleaseFixtureTest {
                 .assertSuccess();
         ReleaseFixtureWriter.postKeyedTransfer(node, "new").assertSuccess();
         node.awaitBalance(4, 230);
+
+        String cursor = new FeedCursor(Collections.nCopies(2, new FeedCursor.Position(0, 0))).toString();
+        node.call("GET /v1/ledger/events?cursor=" + cursor).assertError(410, "OFFSET_TRIMMED");
+        assertThat(node.call("GET /v1/ledger/events").assertSuccess().required("events")).hasSize(10);
+
+        JsonNode statement = node.call("GET /v1/ledger/accounts/4/entries").assertSuccess();
+        assertThat(statement.required("entries")).hasSize(1);
+        assertThat(List.of("/entries/0/balanceAfter", "/entries/0/idempotencyKey", "/historyCut"))
+                .map(field -> statement.at(field).asString())
+                .containsExactly("230", "new", "upgrade");
     }
 
     /** The transfer with {@code sequence} has the offset before that number, and the keyed one follows it. */
