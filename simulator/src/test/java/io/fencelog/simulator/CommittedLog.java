@@ -203,12 +203,13 @@ final class CommittedLog {
     private void applyEntry(LogEntry entry) {
         entries.add(entry);
         boolean hadMessages = state.hasMessages();
+        int machineVersion = state.getMachineVersion();
         AppliedEntry applied = state.apply(entry, null);
         if (state.hasMessages() && !hadMessages) {
             excuseTrimmedTransfers();
             history.getLedger().refuseClientCreditsFrom(findUpgradeOffset(applied));
         }
-        history.addEntry(applied);
+        history.addEntry(applied, machineVersion);
         fences.addEntry(applied);
         recordState();
         if (state.getFormatVersion() == ReplicatedFormat.V1) {

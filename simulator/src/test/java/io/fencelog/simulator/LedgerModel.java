@@ -81,6 +81,10 @@ final class LedgerModel {
         return accounts[index];
     }
 
+    long getBalance(long account, @Nullable String currency) {
+        return findAccount(account, currency).balance;
+    }
+
     /** Returns the credits of the posted transfers to {@code destination}, in pair number order. */
     List<OwedCredit> getOwedCredits(int destination) {
         return owedCreditsByDestination.computeIfAbsent(destination, unused -> new ArrayList<>());

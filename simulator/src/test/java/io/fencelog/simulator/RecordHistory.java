@@ -1,5 +1,8 @@
 package io.fencelog.simulator;
 
+import io.fencelog.protocol.LinkedRecord;
+import io.fencelog.protocol.Request;
+import io.fencelog.protocol.RecordSelection;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
@@ -27,6 +30,7 @@ final class RecordHistory {
 
     private final int shard;
     private final LedgerModel ledger;
+    private final StatementModel statements;
     private final Coverage coverage;
     private final List<LogRecord> records = new ArrayList<>();
     private final Map<RequestId, LogRecord> recordById = new HashMap<>();
@@ -38,6 +42,7 @@ final class RecordHistory {
     RecordHistory(int shard, LedgerModel ledger, Coverage coverage) {
         this.shard = shard;
         this.ledger = ledger;
+        statements = new StatementModel(ledger);
         this.coverage = coverage;
     }
 
@@ -48,6 +53,17 @@ final class RecordHistory {
 
     LedgerModel getLedger() {
         return ledger;
+    }
+
+    StatementModel getStatements() {
+        return statements;
+    }
+
+    /** Checks the records of a statement, unless a diverged replica may have stored others. */
+    void checkChain(Request.ReadRecords read, Reply reply) {
+        if (resultsChecked) {
+            statements.checkChain(read, RecordSelection.Page.decode(shard, reply));
+        }
     }
 
     long getEndOffset() {
@@ -84,8 +100,12 @@ final class RecordHistory {
                 .toList();
     }
 
-    void addEntry(AppliedEntry entry) {
-        decodeRecords(entry.firstOffset(), List.of(entry)).forEach(this::addRecord);
+    /** {@code machineVersion} is that before {@code entry}. */
+    void addEntry(AppliedEntry entry, int machineVersion) {
+        for (LinkedRecord linked : LinkedRecord.decodeAll(shard, entry)) {
+            addRecord(linked.record());
+            statements.addRecord(linked, machineVersion > 1);
+        }
         countSkippedBatches(entry);
     }
 

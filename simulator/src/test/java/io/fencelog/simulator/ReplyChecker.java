@@ -57,6 +57,8 @@ final class ReplyChecker {
             }
         } else if (request instanceof Request.Read read) {
             checkRead(read, (Reply.Entries) reply);
+        } else if (request instanceof Request.ReadRecords read) {
+            history.checkChain(read, reply);
         } else if (isMetadataRead()) {
             long version = MetadataCodec.decode(((Reply.Value) reply).bytes()).version();
             checkProperty("linearizable-read", version >= arrivalMetadataVersion, reply);

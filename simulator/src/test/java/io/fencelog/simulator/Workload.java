@@ -128,13 +128,20 @@ final class Workload {
     private Request drawRead(int shard) {
         long generation = cluster.getLog(shard).getState().getLostGeneration();
         return switch (random.nextInt(5)) {
-            case 0 -> new Request.Describe();
+            case 0 -> allOperations == null ? new Request.Describe() : drawStatementRead(shard);
             case 1 ->
                 new Request.Read(drawOffset(shard), random.nextInt(1, 20), random.nextInt(1, 4096), 0, generation);
             case 2 ->
                 new Request.Read(cluster.getHistory(shard).getEndOffset(), 20, 4096, random.nextInt(200), generation);
             default -> cluster.getHistory(shard).getLedger().createBalanceQuery();
         };
+    }
+
+    private Request drawStatementRead(int shard) {
+        long account = drawAccount(shard);
+        String currency = LedgerModel.CURRENCIES.get(random.nextInt(LedgerModel.CURRENCIES.size()));
+        long lastOffset = cluster.getHistory(shard).getStatements().getLastOffset(account, currency);
+        return Request.ReadRecords.of(List.of(lastOffset), account, random.nextInt(1, 50), 0);
     }
 
     /** Resolves the newest request, which races its record, or any earlier one. */

@@ -65,7 +65,7 @@ class HttpPaymentsTest {
     @Test
     void statementAndFeedShowAPaymentUnderItsKey() throws InterruptedException {
         String cursor = node.call("GET /v1/ledger/events?cursor=end").assertSuccess().required("nextCursor").asString();
-        postResult("deposits", "sek-1", "{'account':1,'amount':9007199254740993,'currency':'SEK'}");
+        postResult("deposits", "sek-1", "{'account':1,'amount':'9007199254740993','currency':'SEK'}");
         postResult("transfers", "sek-2", "{'debitAccount':1,'creditAccount':7,'amount':3,'currency':'SEK'}");
 
         JsonNode page = node.callUntil(
