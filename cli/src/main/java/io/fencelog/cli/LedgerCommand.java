@@ -3,7 +3,6 @@ package io.fencelog.cli;
 import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogTransport;
-import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
@@ -11,7 +10,6 @@ import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
-import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,22 +39,18 @@ final class LedgerCommand {
             name = "deposit",
             description = "Adds money to an account.",
             footer = "Example: fencelog ledger deposit 1001 5000")
-    int deposit(
-            @Mixin PostingOptions posting,
-            @Mixin AmountParameters parameters)
-            throws IOException {
-        return posting.post(currency -> new LedgerOperation.Deposit(parameters.account.getNumber(), parameters.amount, currency));
+    int deposit(@Mixin PostingOptions posting, @Mixin AmountParameters parameters) throws IOException {
+        return posting.post(
+                currency -> new LedgerOperation.Deposit(parameters.account.getNumber(), parameters.amount, currency));
     }
 
     @Command(
             name = "withdraw",
             description = "Takes money out of the ledger. A refused withdrawal exits with 1.",
             footer = "Example: fencelog ledger withdraw 1001 2000 --currency EUR")
-    int withdraw(
-            @Mixin PostingOptions posting,
-            @Mixin AmountParameters parameters)
-            throws IOException {
-        return posting.post(currency -> new LedgerOperation.Withdrawal(parameters.account.getNumber(), parameters.amount, currency));
+    int withdraw(@Mixin PostingOptions posting, @Mixin AmountParameters parameters) throws IOException {
+        return posting.post(currency ->
+                new LedgerOperation.Withdrawal(parameters.account.getNumber(), parameters.amount, currency));
     }
 
     @Command(
@@ -100,8 +94,8 @@ final class LedgerCommand {
         if (!posting.clientId.hasIdempotencyKey()) {
             throw new UsageException("a hold needs --idempotency-key, which names it");
         }
-        return posting.post(currency ->
-                new LedgerOperation.Hold(parameters.account.getNumber(), parameters.amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
+        return posting.post(currency -> new LedgerOperation.Hold(
+                parameters.account.getNumber(), parameters.amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
     }
 
     @Command(
@@ -162,19 +156,16 @@ final class LedgerCommand {
     }
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
-    void printBalance(
-@Mixin AccountOptions options)
-            throws IOException {
+    void printBalance(@Mixin AccountOptions options) throws IOException {
         long balance = options.readAccount().balance();
-        options.output.printResult(Map.of("account", options.account.getNumber(), "balance", balance), Long.toString(balance));
+        options.output.printResult(
+                Map.of("account", options.account.getNumber(), "balance", balance), Long.toString(balance));
     }
 
     @Command(
             name = "account",
             description = "Reads an account's balance, held and available amounts, and settings linearizably.")
-    void printAccount(
-@Mixin AccountOptions options)
-            throws IOException {
+    void printAccount(@Mixin AccountOptions options) throws IOException {
         ObjectNode json =
                 AccountJson.create(options.account.getNumber(), options.currency.getName(), options.readAccount());
         options.output.printResult(

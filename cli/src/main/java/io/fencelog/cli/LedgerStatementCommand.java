@@ -7,7 +7,6 @@ import io.fencelog.ledger.client.Statement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 @Command(
         name = "statement",
@@ -36,7 +35,9 @@ final class LedgerStatementCommand extends TransportCommand {
         if (!output.json) {
             RecordFormat.printFields(
                     output,
-                    statement.entries().stream().map(LedgerFields::describeEntry).toList());
+                    statement.entries().stream()
+                            .map(LedgerFields::describeEntry)
+                            .toList());
         }
         output.printResult(LedgerFields.describeStatement(statement), describeEnd(statement));
         return ExitCodes.SUCCESS;

@@ -88,7 +88,9 @@ final class LedgerTailCommand extends TransportCommand {
         });
         FeedCursor requested = text == null ? null : findCursor(feed, text);
         FeedCursor saved = feed.openConsumer(name).join();
-        return requested == null ? saved : feed.saveConsumer(name, saved, requested).join();
+        return requested == null
+                ? saved
+                : feed.saveConsumer(name, saved, requested).join();
     }
 
     private static FeedCursor findCursor(LedgerFeed feed, String text) {
@@ -104,7 +106,8 @@ final class LedgerTailCommand extends TransportCommand {
         pageLock.lock();
         try {
             RecordFormat.printFields(
-                    output, page.events().stream().map(LedgerFields::describeEvent).toList());
+                    output,
+                    page.events().stream().map(LedgerFields::describeEvent).toList());
             String name = consumer;
             if (name != null) {
                 callUntilAnswered(() -> feed.saveConsumer(name, cursor, page.nextCursor()));

@@ -1,6 +1,5 @@
 package io.fencelog.cli;
 
-import java.util.function.Function;
 import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.Never;
@@ -11,10 +10,10 @@ import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.ledger.Leg;
+import io.fencelog.ledger.client.LedgerFields;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyScope;
 import io.fencelog.server.http.JsonIntegers;
-import io.fencelog.ledger.client.LedgerFields;
 import io.fencelog.server.http.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
@@ -22,6 +21,7 @@ import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.JsonNodeFactory;

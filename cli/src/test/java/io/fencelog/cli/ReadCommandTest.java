@@ -71,10 +71,12 @@ class ReadCommandTest {
 
     @Test
     void consumerContinuesAfterItsLastPrintedEvent() {
-        assertThat(runCommand("ledger tail --consumer warehouse --limit 5").lines()).hasSize(5);
+        assertThat(runCommand("ledger tail --consumer warehouse --limit 5").lines())
+                .hasSize(5);
 
         assertThat(runCommand("ledger tail --consumer warehouse --limit 1"))
-                .matches("shard=0 offset=5 timestampMillis=\\d+ requestId=teller:\\S+ operation=deposit account=1 amount=1 result=ok\n");
+                .matches(
+                        "shard=0 offset=5 timestampMillis=\\d+ requestId=teller:\\S+ operation=deposit account=1 amount=1 result=ok\n");
         assertThat(runCommand("ledger tail --consumer warehouse --cursor start --limit 1 --json"))
                 .startsWith("{\"shard\":0,\"offset\":0,");
         CommandRunner.captureOutput(2, "ledger tail --cursor x --servers " + cluster.getServers());

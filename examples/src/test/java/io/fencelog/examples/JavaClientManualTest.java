@@ -12,7 +12,14 @@ class JavaClientManualTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(strings = {"../docs/payments.md", "../docs/java-client.md", "../docs/ledger.md", "../docs/statements.md", "../README.md"})
+    @ValueSource(
+            strings = {
+                "../docs/payments.md",
+                "../docs/java-client.md",
+                "../docs/ledger.md",
+                "../docs/statements.md",
+                "../README.md"
+            })
     void printsWhatTheManualSays(String page) throws Exception {
         ManualProgram program = ManualProgram.readPage(page);
         try (EmbeddedCluster cluster =

@@ -1,17 +1,17 @@
 package io.fencelog.simulator;
 
-import io.fencelog.protocol.LinkedRecord;
-import io.fencelog.protocol.Request;
-import io.fencelog.protocol.RecordSelection;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.LinkedRecord;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordPages;
+import io.fencelog.protocol.RecordSelection;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -82,7 +82,8 @@ final class StatementModel {
         if (!isLinked || balance != expectedBalance) {
             throw new Violation(
                     "statement-entries",
-                    "%s after %s has %s with %s; expected balance=%d".formatted(key, head, entries, links, expectedBalance));
+                    "%s after %s has %s with %s; expected balance=%d"
+                            .formatted(key, head, entries, links, expectedBalance));
         }
     }
 }

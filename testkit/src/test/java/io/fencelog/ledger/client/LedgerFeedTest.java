@@ -35,8 +35,15 @@ class LedgerFeedTest {
 
     @BeforeEach
     void startCluster() throws IOException {
-        cluster = EmbeddedCluster.builder().nodes(3).shards(2).stateMachine("ledger").start();
-        transport = FencelogClient.builder().servers(cluster.getServers()).requestTimeout(WAIT).connectTransport();
+        cluster = EmbeddedCluster.builder()
+                .nodes(3)
+                .shards(2)
+                .stateMachine("ledger")
+                .start();
+        transport = FencelogClient.builder()
+                .servers(cluster.getServers())
+                .requestTimeout(WAIT)
+                .connectTransport();
         ledger = new KeyedLedgerClient(transport);
         feed = new LedgerFeed(transport);
     }
@@ -61,22 +68,28 @@ class LedgerFeedTest {
                 cluster.crashLeader(1);
             }
             int limit = 1 + round % 9;
-            EventPage page = feed.readEvents(FeedCursor.parse(cursor.toString()), limit, WAIT).join();
+            EventPage page = feed.readEvents(FeedCursor.parse(cursor.toString()), limit, WAIT)
+                    .join();
             assertThat(page.events()).hasSizeBetween(1, limit);
             events.addAll(page.events());
             cursor = page.nextCursor();
         }
 
-        List<String> expectedKeys = IntStream.range(0, transferCount).mapToObj(index -> "pay-" + index).toList();
+        List<String> expectedKeys = IntStream.range(0, transferCount)
+                .mapToObj(index -> "pay-" + index)
+                .toList();
         for (int shard = 0; shard < 2; shard++) {
             int ownShard = shard;
-            List<LedgerEvent> own = events.stream().filter(event -> event.getShard() == ownShard).toList();
+            List<LedgerEvent> own = events.stream()
+                    .filter(event -> event.getShard() == ownShard)
+                    .toList();
             assertThat(own).map(event -> event.record().offset()).isSorted().doesNotHaveDuplicates();
             assertThat(own.subList(shard, own.size()))
                     .map(LedgerEvent::idempotencyKey)
                     .containsExactlyInAnyOrderElementsOf(expectedKeys);
         }
-        assertThat(feed.readEvents(cursor, 10, Duration.ZERO).join()).isEqualTo(new EventPage(List.of(), cursor, false));
+        assertThat(feed.readEvents(cursor, 10, Duration.ZERO).join())
+                .isEqualTo(new EventPage(List.of(), cursor, false));
     }
 
     @Test
@@ -84,7 +97,8 @@ class LedgerFeedTest {
         FeedCursor cursor = feed.findCursor(LedgerFeed.END).join();
         CompletableFuture<EventPage> waiting = feed.readEvents(cursor, 1, WAIT);
         transport.append(Accounts.getKey(1), new byte[] {99}, "garbage").join();
-        IntStream.range(0, 10).forEach(index -> ledger.deposit("deposit-" + index, 1, 1).join());
+        IntStream.range(0, 10)
+                .forEach(index -> ledger.deposit("deposit-" + index, 1, 1).join());
 
         EventPage page = feed.readEvents(cursor, 10, WAIT).join();
 
@@ -98,14 +112,22 @@ class LedgerFeedTest {
     @Test
     void reportsATrimAndKeepsTheEventsOfAConsumer() {
         FeedCursor start = feed.openConsumer("warehouse").join();
-        IntStream.range(0, 3).forEach(index -> ledger.deposit("deposit-" + index, 1, 1).join());
-        FeedCursor saved = feed.saveConsumer("warehouse", start, feed.readEvents(start, 1, WAIT).join().nextCursor()).join();
+        IntStream.range(0, 3)
+                .forEach(index -> ledger.deposit("deposit-" + index, 1, 1).join());
+        FeedCursor saved = feed.saveConsumer(
+                        "warehouse",
+                        start,
+                        feed.readEvents(start, 1, WAIT).join().nextCursor())
+                .join();
         assertThat(transport.trim(1, 3).join().trimOffset()).isEqualTo(1);
 
         FeedGapException gap = catchGap(start);
 
         assertThat(gap.getCode()).isEqualTo(ErrorCode.OFFSET_TRIMMED);
-        assertThat(List.of(gap.getResumeCursor(), feed.openConsumer("warehouse").join(), feed.findCursor("start").join()))
+        assertThat(List.of(
+                        gap.getResumeCursor(),
+                        feed.openConsumer("warehouse").join(),
+                        feed.findCursor("start").join()))
                 .containsOnly(saved);
     }
 
@@ -123,7 +145,8 @@ class LedgerFeedTest {
             assertThatThrownBy(() -> feed.findCursor(prefix)).hasMessageContaining("damaged or incomplete");
         }
         assertThatThrownBy(feed.readEvents(foreign, 1, WAIT)::join).hasMessageContaining("belongs to another cluster");
-        assertThatThrownBy(() -> feed.readEvents(new FeedCursor(List.of()), 1, WAIT)).hasMessageContaining("shardCount=2");
+        assertThatThrownBy(() -> feed.readEvents(new FeedCursor(List.of()), 1, WAIT))
+                .hasMessageContaining("shardCount=2");
     }
 
     private FeedGapException catchGap(FeedCursor cursor) {

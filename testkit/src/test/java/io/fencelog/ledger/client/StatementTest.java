@@ -51,10 +51,12 @@ class StatementTest {
         Statement statement = ledger.readStatement(1, "EUR").join();
 
         assertThat(describeEntries(statement))
-                .containsExactly("withdrawal -65 400 null eur-4", "capture -535 465 null eur-3", "deposit 1000 1000 null eur-1");
+                .containsExactly(
+                        "withdrawal -65 400 null eur-4", "capture -535 465 null eur-3", "deposit 1000 1000 null eur-1");
         assertThat(statement.entries().get(1).legs()).isEqualTo(legs);
         assertThat(statement).isEqualTo(new Statement(1, "EUR", statement.entries(), null, null));
-        assertThat(describeEntries(ledger.readStatement(2, "EUR", 1, Statement.NEWEST).join()))
+        assertThat(describeEntries(
+                        ledger.readStatement(2, "EUR", 1, Statement.NEWEST).join()))
                 .containsExactly("credit 5 35 1 eur-3", "credit 30 30 1 eur-3");
         assertThat(ledger.readStatement(4, "EUR").join().entries())
                 .map(entry -> describeEntry(entry) + " " + entry.holdKey())
@@ -97,7 +99,8 @@ class StatementTest {
         post(ledger.deposit("usd-1", 6, Long.MAX_VALUE, "USD"));
         post(ledger.deposit("usd-2", 2, 50, "USD"));
         for (long amount : new long[] {10, 20}) {
-            LedgerOutcome outcome = ledger.transfer("usd-" + amount, 2, List.of(new Leg(6, amount)), "USD").join();
+            LedgerOutcome outcome = ledger.transfer("usd-" + amount, 2, List.of(new Leg(6, amount)), "USD")
+                    .join();
             assertThatThrownBy(ledger.postCredit((LedgerOutcome.Posted) outcome)::join)
                     .hasCauseInstanceOf(CreditPendingException.class);
         }
@@ -122,9 +125,13 @@ class StatementTest {
 
     @Test
     void survivesARestartAndSaysWhereATrimCutsIt() throws IOException {
-        try (EmbeddedCluster single =
-                        EmbeddedCluster.builder().nodes(1).shards(2).stateMachine("ledger").start();
-                FencelogTransport log = FencelogClient.builder().servers(single.getServers()).connectTransport()) {
+        try (EmbeddedCluster single = EmbeddedCluster.builder()
+                        .nodes(1)
+                        .shards(2)
+                        .stateMachine("ledger")
+                        .start();
+                FencelogTransport log =
+                        FencelogClient.builder().servers(single.getServers()).connectTransport()) {
             KeyedLedgerClient client = new KeyedLedgerClient(log);
             client.deposit("first", 1, 100).join();
             client.transferAndCredit("second", 1, 4, 10).join();
@@ -157,6 +164,11 @@ class StatementTest {
 
     private static String describeEntry(StatementEntry entry) {
         return "%s %d %d %s %s"
-                .formatted(entry.operation(), entry.amount(), entry.balanceAfter(), entry.debitAccount(), entry.idempotencyKey());
+                .formatted(
+                        entry.operation(),
+                        entry.amount(),
+                        entry.balanceAfter(),
+                        entry.debitAccount(),
+                        entry.idempotencyKey());
     }
 }

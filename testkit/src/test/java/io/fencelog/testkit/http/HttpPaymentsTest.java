@@ -64,7 +64,10 @@ class HttpPaymentsTest {
 
     @Test
     void statementAndFeedShowAPaymentUnderItsKey() throws InterruptedException {
-        String cursor = node.call("GET /v1/ledger/events?cursor=end").assertSuccess().required("nextCursor").asString();
+        String cursor = node.call("GET /v1/ledger/events?cursor=end")
+                .assertSuccess()
+                .required("nextCursor")
+                .asString();
         postResult("deposits", "sek-1", "{'account':1,'amount':'9007199254740993','currency':'SEK'}");
         postResult("transfers", "sek-2", "{'debitAccount':1,'creditAccount':7,'amount':3,'currency':'SEK'}");
 
@@ -73,19 +76,24 @@ class HttpPaymentsTest {
                         "",
                         response -> response.body().path("events").toString().matches(".*credit\".*SEK.*"))
                 .body();
-        JsonNode newest = node.call("GET /v1/ledger/accounts/1/entries?currency=SEK&limit=1").assertSuccess();
-        JsonNode oldest = node.call("GET /v1/ledger/accounts/1/entries?currency=SEK&before=" + newest.required("nextBefore"))
+        JsonNode newest = node.call("GET /v1/ledger/accounts/1/entries?currency=SEK&limit=1")
+                .assertSuccess();
+        JsonNode oldest = node.call(
+                        "GET /v1/ledger/accounts/1/entries?currency=SEK&before=" + newest.required("nextBefore"))
                 .assertSuccess();
 
         assertThat(page.required("events").values())
                 .filteredOn(event -> event.path("currency").asString().equals("SEK"))
-                .map(event -> event.required("operation").asString() + " " + event.required("idempotencyKey").asString())
+                .map(event -> event.required("operation").asString() + " "
+                        + event.required("idempotencyKey").asString())
                 .containsExactlyInAnyOrder("deposit sek-1", "transfer sek-2", "credit sek-2");
         assertThat(newest.required("entries").toString().replace('"', '\''))
-                .contains("'operation':'transfer','amount':-3,'balanceAfter':9007199254740990,'creditAccount':7,'idempotencyKey':'sek-2'");
+                .contains(
+                        "'operation':'transfer','amount':-3,'balanceAfter':9007199254740990,'creditAccount':7,'idempotencyKey':'sek-2'");
         assertThat(oldest.at("/entries/0/balanceAfter").toString()).isEqualTo("\"9007199254740993\"");
         assertThat(oldest.propertyNames()).containsExactly("account", "currency", "entries");
-        for (String path : List.of("events?cursor=x", "events?limit=0", "accounts/1/entries?currency=e", "accounts/1/entries?before=-1")) {
+        for (String path : List.of(
+                "events?cursor=x", "events?limit=0", "accounts/1/entries?currency=e", "accounts/1/entries?before=-1")) {
             node.call("GET /v1/ledger/" + path).assertError(400, "INVALID_REQUEST");
         }
     }

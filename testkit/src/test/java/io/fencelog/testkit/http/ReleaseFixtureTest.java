@@ -1,7 +1,5 @@
 package io.fencelog.testkit.http;
 
-import io.fencelog.ledger.client.FeedCursor;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.LogRecord;
@@ -9,12 +7,14 @@ import io.fencelog.backup.BackupDirectory;
 import io.fencelog.backup.BackupInventory;
 import io.fencelog.backup.BackupVerifier;
 import io.fencelog.ledger.LedgerStateMachine;
+import io.fencelog.ledger.client.FeedCursor;
 import io.fencelog.server.ClusterRestorer;
 import io.fencelog.storage.disk.LocalDisk;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -88,7 +88,8 @@ class ReleaseFixtureTest {
 
         String cursor = new FeedCursor(Collections.nCopies(2, new FeedCursor.Position(0, 0))).toString();
         node.call("GET /v1/ledger/events?cursor=" + cursor).assertError(410, "OFFSET_TRIMMED");
-        assertThat(node.call("GET /v1/ledger/events").assertSuccess().required("events")).hasSize(10);
+        assertThat(node.call("GET /v1/ledger/events").assertSuccess().required("events"))
+                .hasSize(10);
 
         JsonNode statement = node.call("GET /v1/ledger/accounts/4/entries").assertSuccess();
         assertThat(statement.required("entries")).hasSize(1);
