@@ -11,6 +11,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.codec.MessageCodec;
+import io.fencelog.protocol.transport.ChannelOwner;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -103,7 +104,12 @@ final class AcknowledgingNode implements AutoCloseable {
 
         void accept(Channel channel) {
             Message.Hello hello = new Message.Hello("mock", nodeId, TrafficClass.CONTROL);
-            messages = MessageChannel.accept(channel, hello, MessageChannel.MAX_FRAME_BYTES, new MessageCodec(), this);
+            messages = MessageChannel.accept(
+                    channel,
+                    hello,
+                    MessageChannel.MAX_FRAME_BYTES,
+                    new ChannelOwner(channel.eventLoop(), new MessageCodec(), new MessageCodec()),
+                    this);
         }
 
         @Override

@@ -7,6 +7,7 @@ import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.NodeConfig;
 import io.fencelog.server.http.HttpListener;
 import io.fencelog.server.metrics.NodeMetrics;
+import io.fencelog.server.net.IoThreads;
 import io.fencelog.server.net.NodeLoop;
 import io.fencelog.server.security.AuditLog;
 import io.fencelog.server.service.NodeService;
@@ -109,8 +110,12 @@ public final class FencelogServer implements AutoCloseable {
         Supplier<StateMachine> stateMachines = StateMachines.loadFactory(config);
         BackgroundThreads threads = new BackgroundThreads(node.id(), options.fatalErrorHandler());
         resources.push(threads);
-        CompletableFuture<NodeLoop> loop =
-                threads.startStep("start-loop", () -> new NodeLoop("loop-" + node.id(), options.fatalErrorHandler()));
+        CompletableFuture<NodeLoop> loop = threads.startStep(
+                "start-loop",
+                () -> new NodeLoop(
+                        "loop-" + node.id(),
+                        IoThreads.getThreadCount(options.processorCount()),
+                        options.fatalErrorHandler()));
         NodeMetrics metrics = new NodeMetrics();
         StorageOptions storageOptions =
                 config.createStorageOptions(options.heapBytes()).withSyncNanosListener(metrics::recordSyncLatency);

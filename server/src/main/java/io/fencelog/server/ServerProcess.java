@@ -109,7 +109,7 @@ public final class ServerProcess {
     }
 
     private static ProcessorSet selectProcessors(String threadName) {
-        if (threadName.startsWith("loop-") || threadName.startsWith("http-call-")) {
+        if (threadName.startsWith("loop-") || threadName.startsWith("io-") || threadName.startsWith("http-call-")) {
             return ProcessorSet.LOOP;
         }
         if (threadName.startsWith("apply-")) {

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Adds TLS to a pipeline, and lets data pass only while the remote certificate is trusted, unexpired and not revoked.
  * TLS itself checks that once per full handshake, and not at all when it resumes a session.
  */
-final class CertificateGuard extends ChannelDuplexHandler {
+public final class CertificateGuard extends ChannelDuplexHandler {
     private final SslHandler tls;
     private final Supplier<TrustedAuthorities> currentAuthorities;
     private @Nullable TrustedAuthorities checkedAuthorities;
@@ -31,6 +31,11 @@ final class CertificateGuard extends ChannelDuplexHandler {
         this.tls = tls;
         this.currentAuthorities = currentAuthorities;
         tls.setCumulator(CertificateGuard::cumulateOnHeap);
+    }
+
+    /** Returns the TLS handler, also while it is not part of the pipeline. */
+    public SslHandler getTlsHandler() {
+        return tls;
     }
 
     @Override

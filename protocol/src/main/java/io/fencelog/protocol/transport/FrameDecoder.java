@@ -2,6 +2,7 @@ package io.fencelog.protocol.transport;
 
 import io.fencelog.api.Limits;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.ByteOrder;
 
@@ -19,8 +20,11 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
         setDiscardAfterReads(1);
     }
 
-    void onHello() {
+    /** Only the first frame must be as small as a Hello: the owner of the channel closes it if that frame has none. */
+    @Override
+    protected ByteBuf extractFrame(ChannelHandlerContext context, ByteBuf buffer, int index, int length) {
         helloExpected = false;
+        return super.extractFrame(context, buffer, index, length);
     }
 
     /** Returns the buffer of the incomplete frame, which has no capacity if there is none. */

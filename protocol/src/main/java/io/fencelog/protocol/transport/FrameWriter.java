@@ -52,10 +52,10 @@ final class FrameWriter {
             return;
         }
         bufferedBytes = 0;
-        while (!sealedFrames.isEmpty()) {
+        while (sealedFrames.size() > 1) {
             channel.write(sealedFrames.remove(), channel.voidPromise());
         }
-        channel.flush();
+        channel.writeAndFlush(sealedFrames.remove(), channel.voidPromise());
     }
 
     void discard() {

@@ -10,13 +10,9 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.codec.MessageCodec;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.handler.codec.DecoderException;
-import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -26,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One connection that carries messages. Invalid input closes it after a reply that names the cause. Every method must
- * be called on the channel's event loop.
+ * be called on the thread of its {@link ChannelOwner}, which by default is the channel's event loop.
  */
 public final class MessageChannel {
     /** The largest frame that is accepted from a node. */
@@ -49,45 +45,52 @@ public final class MessageChannel {
     private final boolean dialed;
     private final MessageCodec codec;
     private final Listener listener;
-    private final FrameDecoder decoder;
+    private final InboundDecoder decoder;
     private final FrameWriter writer;
-    private final ArrayDeque<ByteBuf> inboundFrames = new ArrayDeque<>();
+    private final ArrayDeque<Message> inboundMessages = new ArrayDeque<>();
 
     private final Future<?> helloTimeout;
     private Hello localHello;
 
     private String defaultCloseReason = "connection refused or timed out";
-    private long inboundFrameBytes;
+    private long inboundMessageBytes;
+    private long inboundBufferBytes;
     private boolean established;
     private boolean paused;
     private @Nullable String closeReason;
 
     private MessageChannel(
-            Channel channel, Hello hello, boolean dialed, int maxFrameBytes, MessageCodec codec, Listener listener) {
+            Channel channel, Hello hello, boolean dialed, int maxFrameBytes, ChannelOwner owner, Listener listener) {
         this.channel = channel;
         this.localHello = hello;
         this.dialed = dialed;
-        this.codec = codec;
+        codec = owner.getEncoder();
         this.listener = listener;
-        decoder = new FrameDecoder(maxFrameBytes);
+        FrameDecoder frameDecoder = new FrameDecoder(maxFrameBytes);
+        decoder = new InboundDecoder(channel, frameDecoder, owner, new Receiver());
         writer = new FrameWriter(channel, codec);
-        helloTimeout = channel.eventLoop()
+        helloTimeout = owner.getExecutor()
                 .schedule(
                         () -> close("no Hello within " + HELLO_TIMEOUT_SECONDS + " s"),
                         HELLO_TIMEOUT_SECONDS,
                         TimeUnit.SECONDS);
-        channel.pipeline().addLast(decoder, new InboundHandler());
+        channel.pipeline().addLast(frameDecoder, decoder);
     }
 
     /** Attaches to a registered channel that is about to connect, after any TLS handler. */
     public static MessageChannel dial(Channel channel, Hello hello, MessageCodec codec, Listener listener) {
-        return new MessageChannel(channel, hello, true, MAX_FRAME_BYTES, codec, listener);
+        return dial(channel, hello, new ChannelOwner(channel.eventLoop(), codec, codec), listener);
+    }
+
+    /** Attaches to a channel that is about to be registered and to connect, after any TLS handler. */
+    public static MessageChannel dial(Channel channel, Hello hello, ChannelOwner owner, Listener listener) {
+        return new MessageChannel(channel, hello, true, MAX_FRAME_BYTES, owner, listener);
     }
 
     /** Attaches to an accepted channel. {@code hello} is sent, with the dialer's traffic class, once the listener agrees. */
     public static MessageChannel accept(
-            Channel channel, Hello hello, int maxFrameBytes, MessageCodec codec, Listener listener) {
-        return new MessageChannel(channel, hello, false, maxFrameBytes, codec, listener);
+            Channel channel, Hello hello, int maxFrameBytes, ChannelOwner owner, Listener listener) {
+        return new MessageChannel(channel, hello, false, maxFrameBytes, owner, listener);
     }
 
     /** Encodes a message for the next {@link #flush}, or drops it if the connection is closed. */
@@ -128,26 +131,22 @@ public final class MessageChannel {
 
     /** Returns the memory of the bytes that were read from the socket and not delivered yet. */
     public long getInboundBytes() {
-        // A frame is a slice, which retains the whole buffer of its read.
-        ByteBuf parent =
-                inboundFrames.isEmpty() ? null : inboundFrames.element().unwrap();
-        ByteBuf undecoded = decoder.getBuffer();
-        long capacityBytes =
-                (long) undecoded.capacity() + (parent == null || decoder.usesBuffer(parent) ? 0 : parent.capacity());
-        return Math.max(capacityBytes, undecoded.readableBytes() + inboundFrameBytes);
+        return inboundBufferBytes + inboundMessageBytes;
     }
 
     /** Stops delivering messages and reading from the socket. */
     public void pauseReading() {
         paused = true;
-        channel.config().setAutoRead(false);
+        decoder.setPaused(true);
     }
 
     /** Undoes {@link #pauseReading} and delivers buffered messages. Must not be called from {@link Listener#onMessage}. */
     public void resumeReading() {
         paused = false;
         deliverMessages();
-        channel.config().setAutoRead(!paused);
+        if (!paused) {
+            decoder.setPaused(false);
+        }
     }
 
     /** Tells the remote side why, and closes the connection. */
@@ -178,19 +177,9 @@ public final class MessageChannel {
     }
 
     private void deliverMessages() {
-        while (!paused && isOpen() && !inboundFrames.isEmpty()) {
-            ByteBuf frame = inboundFrames.element();
-            Message message;
-            try {
-                message = codec.decode(frame);
-            } catch (IllegalArgumentException e) {
-                reject(ErrorCode.INVALID_REQUEST, "malformed frame: " + e.getMessage());
-                return;
-            }
-            if (!frame.isReadable()) {
-                inboundFrameBytes -= frame.capacity();
-                inboundFrames.remove().release();
-            }
+        while (!paused && isOpen() && !inboundMessages.isEmpty()) {
+            Message message = inboundMessages.remove();
+            inboundMessageBytes = inboundMessages.isEmpty() ? 0 : inboundMessageBytes;
             deliverMessage(message);
         }
     }
@@ -230,7 +219,6 @@ public final class MessageChannel {
             established = true;
             defaultCloseReason = CLOSED_REMOTELY;
             helloTimeout.cancel(false);
-            decoder.onHello();
             writer.flush();
         }
     }
@@ -266,7 +254,7 @@ public final class MessageChannel {
         return throwable.getCause() == null ? throwable : findRootCause(throwable.getCause());
     }
 
-    /** Receives the events of one connection on its event loop. */
+    /** Receives the events of one connection on its owner's thread. */
     public interface Listener {
         /** Receives a Hello with a matching version and cluster ID. The listener may still reject the connection. */
         void onHello(Hello hello);
@@ -292,9 +280,9 @@ public final class MessageChannel {
         default void onInternalError(Throwable cause) {}
     }
 
-    private final class InboundHandler extends ChannelInboundHandlerAdapter {
+    private final class Receiver implements InboundDecoder.Receiver {
         @Override
-        public void channelActive(ChannelHandlerContext context) {
+        public void onActive() {
             defaultCloseReason = CLOSED_BEFORE_HELLO;
             if (dialed) {
                 writeHello(localHello.trafficClass());
@@ -302,52 +290,49 @@ public final class MessageChannel {
         }
 
         @Override
-        public void channelRead(ChannelHandlerContext context, Object input) {
-            ByteBuf frame = (ByteBuf) input;
-            inboundFrames.add(frame);
-            inboundFrameBytes += frame.capacity();
-            deliverMessages();
-        }
-
-        @Override
-        public void channelReadComplete(ChannelHandlerContext context) {
-            listener.onReadComplete();
-        }
-
-        @Override
-        public void channelWritabilityChanged(ChannelHandlerContext context) {
-            if (channel.isWritable()) {
-                listener.onWritable();
-            }
-        }
-
-        @Override
-        public void userEventTriggered(ChannelHandlerContext context, Object event) {
-            if (event instanceof SslHandshakeCompletionEvent handshake && !handshake.isSuccess()) {
-                close("TLS handshake failed: " + findRootCause(handshake.cause()));
-            }
-        }
-
-        @Override
-        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            Throwable rootCause = findRootCause(cause);
-            if (cause instanceof DecoderException && rootCause instanceof IllegalArgumentException) {
-                reject(ErrorCode.INVALID_REQUEST, String.valueOf(rootCause.getMessage()));
+        public void onBatch(InboundDecoder.Batch batch) {
+            if (!isOpen()) {
                 return;
             }
+            inboundMessages.addAll(batch.messages());
+            inboundMessageBytes += batch.messageBytes();
+            inboundBufferBytes = batch.bufferBytes();
+            deliverMessages();
+            if (batch.endsRead()) {
+                listener.onReadComplete();
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            listener.onWritable();
+        }
+
+        @Override
+        public void onInvalidInput(String reason) {
+            reject(ErrorCode.INVALID_REQUEST, reason);
+        }
+
+        @Override
+        public void onHandshakeFailure(Throwable cause) {
+            close("TLS handshake failed: " + findRootCause(cause));
+        }
+
+        @Override
+        public void onException(Throwable cause) {
             if (!(cause instanceof IOException || cause instanceof DecoderException)) {
                 listener.onInternalError(cause);
             }
-            close(rootCause.toString());
+            close(findRootCause(cause).toString());
         }
 
         @Override
-        public void channelUnregistered(ChannelHandlerContext context) {
+        public void onUnregistered() {
             close(defaultCloseReason);
             helloTimeout.cancel(false);
-            inboundFrames.forEach(ByteBuf::release);
-            inboundFrames.clear();
-            inboundFrameBytes = 0;
+            inboundMessages.clear();
+            inboundMessageBytes = 0;
+            inboundBufferBytes = 0;
             listener.onClosed(Texts.replaceControlCharacters(Objects.requireNonNull(closeReason)));
         }
     }

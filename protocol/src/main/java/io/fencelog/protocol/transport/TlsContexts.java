@@ -1,7 +1,6 @@
 package io.fencelog.protocol.transport;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.channel.ChannelHandler;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.ClientAuth;
@@ -128,13 +127,13 @@ public final class TlsContexts {
     }
 
     /** Returns a handler that requires a trusted server certificate that names {@code host}. */
-    public ChannelHandler createClientHandler(ByteBufAllocator allocator, String host, int port) {
+    public CertificateGuard createClientHandler(ByteBufAllocator allocator, String host, int port) {
         return new CertificateGuard(
                 current.client().newHandler(allocator, host, port, HANDSHAKE_EXECUTOR), () -> current.authorities());
     }
 
     /** Returns a handler that requires a trusted client certificate. */
-    public ChannelHandler createServerHandler(ByteBufAllocator allocator) {
+    public CertificateGuard createServerHandler(ByteBufAllocator allocator) {
         return new CertificateGuard(
                 current.server().newHandler(allocator, HANDSHAKE_EXECUTOR), () -> current.authorities());
     }

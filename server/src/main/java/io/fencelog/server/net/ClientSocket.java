@@ -17,6 +17,7 @@ import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.LimitedLogger;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -63,8 +64,8 @@ final class ClientSocket extends Connection implements ClientConnection {
     }
 
     @Override
-    void attach(Channel socket, MessageChannel channel) {
-        super.attach(socket, channel);
+    void attach(Channel socket, @Nullable SslHandler tls, MessageChannel channel) {
+        super.attach(socket, tls, channel);
         // The high-water mark is below maxBufferBytes, so a full buffer always ends with onWritable.
         socket.config().setWriteBufferWaterMark(new WriteBufferWaterMark(maxBufferBytes / 4, maxBufferBytes / 2));
         transport.addConnection(this);

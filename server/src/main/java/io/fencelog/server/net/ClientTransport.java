@@ -6,7 +6,6 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.WireVersion;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
-import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.internal.PlatformDependent;
 import java.io.IOException;
@@ -67,6 +66,7 @@ public final class ClientTransport {
                         intervalMillis);
         return sockets.listen(
                 "clientPort",
+                sockets.getLoop().getIoThreads()::getClientThread,
                 address,
                 WireVersion.MIN_CLIENT,
                 config.getLimit(Limit.MAX_FRAME_BYTES),
@@ -96,10 +96,9 @@ public final class ClientTransport {
 
     void addConnection(ClientSocket connection) {
         connections.add(connection);
-        ChannelPipeline pipeline = connection.getSocket().pipeline();
-        SslHandler tls = pipeline.get(SslHandler.class);
+        SslHandler tls = connection.getTls();
         if (tls != null) {
-            pipeline.addFirst(handshakes.createGate(tls.handshakeFuture()));
+            connection.getSocket().pipeline().addFirst(handshakes.createGate(tls.handshakeFuture()));
         }
         connection.checkLimit(connectionLimit);
     }

@@ -5,6 +5,7 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.server.security.Caller;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,20 +18,26 @@ abstract class Connection implements MessageChannel.Listener {
     final NodeLoop loop;
     private @Nullable Channel socket;
     private @Nullable MessageChannel channel;
+    private @Nullable SslHandler tls;
     private boolean flushScheduled;
 
     Connection(NodeLoop loop) {
         this.loop = loop;
     }
 
-    /** Called once, before any event. */
-    void attach(Channel socket, MessageChannel channel) {
+    /** Called once, before any event. {@code tls} is null only if the node uses no TLS. */
+    void attach(Channel socket, @Nullable SslHandler tls, MessageChannel channel) {
+        this.tls = tls;
         this.socket = socket;
         this.channel = channel;
     }
 
     final Channel getSocket() {
         return Objects.requireNonNull(socket);
+    }
+
+    final @Nullable SslHandler getTls() {
+        return tls;
     }
 
     final MessageChannel getChannel() {
@@ -69,7 +76,7 @@ abstract class Connection implements MessageChannel.Listener {
     /** Returns the remote side, or rejects the connection and returns null if its certificate names no role. */
     final @Nullable Caller authenticateCaller() {
         try {
-            return Caller.of(getSocket());
+            return Caller.of(tls);
         } catch (IllegalArgumentException e) {
             getChannel().reject(ErrorCode.FORBIDDEN, String.valueOf(e.getMessage()));
             return null;

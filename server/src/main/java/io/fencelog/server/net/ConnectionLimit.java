@@ -8,8 +8,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,12 +34,12 @@ public final class ConnectionLimit {
 
     private final int maxCount;
     private final String refusal;
-    /** A connection may close on another thread. */
-    private final AtomicInteger count = new AtomicInteger();
+    /** A connection may receive input and close on another thread. */
+    private final Set<Channel> admittedChannels = ConcurrentHashMap.newKeySet();
 
     private final AtomicInteger refusedCount = new AtomicInteger();
     /** The connections that have sent no byte yet, oldest first. They give way to new ones. */
-    private final Map<Channel, Long> acceptMillisBySilentChannel = new LinkedHashMap<>();
+    private final Map<Channel, Long> acceptMillisBySilentChannel = Collections.synchronizedMap(new LinkedHashMap<>());
 
     /** A listening port, with its share of the descriptors that are left for connections. */
     public enum Port {
@@ -78,44 +82,52 @@ public final class ConnectionLimit {
     /** Counts an accepted channel, whose pipeline is complete, until it closes. Returns why to refuse it, or null. */
     public @Nullable String admitChannel(Channel channel) {
         long nowMillis = TimeSource.SYSTEM.getMonotonicMillis();
-        if (count.get() >= maxCount) {
-            acceptMillisBySilentChannel.entrySet().stream()
-                    .findFirst()
-                    .filter(oldest -> nowMillis - oldest.getValue() >= MIN_SILENCE_MILLIS)
-                    .ifPresent(oldest -> closeAtOnce(oldest.getKey()));
+        if (admittedChannels.size() >= maxCount) {
+            findSilentChannel(nowMillis).ifPresent(this::closeAtOnce);
         }
-        if (count.get() >= maxCount) {
-            countUntilClosed(channel, refusedCount);
+        if (admittedChannels.size() >= maxCount) {
+            refusedCount.incrementAndGet();
+            channel.closeFuture().addListener(closed -> refusedCount.decrementAndGet());
             if (refusedCount.get() > MAX_PENDING_REFUSALS) {
                 closeAtOnce(channel);
             }
             return refusal;
         }
-        countUntilClosed(channel, count);
+        admittedChannels.add(channel);
         acceptMillisBySilentChannel.put(channel, nowMillis);
+        channel.closeFuture().addListener(closed -> removeChannel(channel));
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
+                acceptMillisBySilentChannel.remove(channel);
                 context.pipeline().remove(this);
                 context.fireChannelRead(bytes);
-            }
-
-            @Override
-            public void handlerRemoved(ChannelHandlerContext context) {
-                acceptMillisBySilentChannel.remove(channel);
             }
         });
         return null;
     }
 
-    private static void countUntilClosed(Channel channel, AtomicInteger counter) {
-        counter.incrementAndGet();
-        channel.closeFuture().addListener(closed -> counter.decrementAndGet());
+    private Optional<Channel> findSilentChannel(long nowMillis) {
+        synchronized (acceptMillisBySilentChannel) {
+            return acceptMillisBySilentChannel.entrySet().stream()
+                    .findFirst()
+                    .filter(oldest -> nowMillis - oldest.getValue() >= MIN_SILENCE_MILLIS)
+                    .map(Map.Entry::getKey);
+        }
+    }
+
+    private void removeChannel(Channel channel) {
+        admittedChannels.remove(channel);
+        acceptMillisBySilentChannel.remove(channel);
     }
 
     /** Bypasses TLS, whose closing handshake would hold the descriptor. */
     private void closeAtOnce(Channel channel) {
-        acceptMillisBySilentChannel.remove(channel);
-        channel.pipeline().firstContext().close();
+        removeChannel(channel);
+        channel.eventLoop().execute(() -> {
+            if (channel.isOpen()) {
+                channel.pipeline().firstContext().close();
+            }
+        });
     }
 }

@@ -1,9 +1,5 @@
 package io.fencelog.server.net;
 
-import io.fencelog.protocol.transport.SpinPolicy;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.util.ArrayDeque;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -11,34 +7,29 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * The one thread that owns a node and its sockets. An iteration reads the ready sockets, runs the queued tasks, lets the
- * node do its work, and writes once to each socket that has output.
+ * The one thread that owns a node and its connections. An iteration takes their input, runs the queued tasks, lets the
+ * node do its work, and flushes each connection that has output. The {@link IoThreads} read and write the sockets.
  *
  * <p>Netty logs a task's exception and continues. A node that threw may have broken an invariant, so its work runs
  * through {@link #runGuarded}, and after a failure nothing more reaches the node or a socket.
  */
-public final class NodeLoop extends SingleThreadIoEventLoop {
-    /** Bounds how long queued tasks keep the loop from its sockets. */
-    private static final long TASK_QUANTUM_MILLIS = 2;
-
+public final class NodeLoop extends PollingLoop {
     private final Consumer<Throwable> fatalErrorHandler;
     private final ArrayDeque<Connection> connectionsToFlush = new ArrayDeque<>();
     private Runnable nodeFlush = () -> {};
     private Runnable deferredWork = () -> {};
-    private final SpinPolicy spinPolicy = new SpinPolicy();
-    private final LoopTimes times = new LoopTimes(spinPolicy);
-    private boolean polling;
+    private final IoThreads ioThreads;
     private volatile boolean halted;
 
+    /** Creates a loop that reads and writes its sockets itself. */
     public NodeLoop(String threadName, Consumer<Throwable> fatalErrorHandler) {
-        super(
-                null,
-                new DefaultThreadFactory(threadName),
-                Sockets.createIoHandlerFactory(),
-                Integer.MAX_VALUE,
-                RejectedExecutionHandlers.reject(),
-                TASK_QUANTUM_MILLIS);
+        this(threadName, 0, fatalErrorHandler);
+    }
+
+    public NodeLoop(String threadName, int ioThreadCount, Consumer<Throwable> fatalErrorHandler) {
+        super(threadName);
         this.fatalErrorHandler = fatalErrorHandler;
+        ioThreads = new IoThreads(this, "io-" + threadName, ioThreadCount);
     }
 
     /** Sets what runs at the end of each iteration, before sockets are written. */
@@ -51,9 +42,10 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         this.deferredWork = deferredWork;
     }
 
-    /** See {@link SpinPolicy#allowPollingWhile}. */
+    @Override
     public void allowPollingWhile(BooleanSupplier condition) {
-        spinPolicy.allowPollingWhile(condition);
+        super.allowPollingWhile(condition);
+        ioThreads.allowPollingWhile(condition);
     }
 
     /** Queues a task from any thread. It is dropped once the loop has halted. */
@@ -95,39 +87,23 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         fatalErrorHandler.accept(cause);
     }
 
-    public LoopTimes getTimes() {
-        return times;
+    public IoThreads getIoThreads() {
+        return ioThreads;
     }
 
     public boolean isHalted() {
         return halted;
     }
 
-    /** Closes every socket and waits for the thread to end. Called from another thread. */
+    /** Closes every socket and waits for the threads to end. Called from another thread. */
     public void stop() {
         halted = true;
-        shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        ioThreads.stop();
+        stopThread();
     }
 
     void scheduleFlush(Connection connection) {
         connectionsToFlush.add(connection);
-    }
-
-    @Override
-    protected void run() {
-        times.attachThread();
-        super.run();
-    }
-
-    @Override
-    protected int runIo() {
-        return spinPolicy.pollForWork(() -> pollSockets() || super.hasTasks()) ? 1 : super.runIo();
-    }
-
-    /** Netty's I/O handlers do not block while this is true. */
-    @Override
-    protected boolean hasTasks() {
-        return polling || super.hasTasks();
     }
 
     /** Netty calls this at the end of every iteration, also when it ran no task. */
@@ -140,7 +116,7 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
     private void flushIteration() {
         nodeFlush.run();
         if (!connectionsToFlush.isEmpty()) {
-            times.runFlush(this::flushConnections);
+            getTimes().runFlush(this::flushConnections);
         }
         deferredWork.run();
         if (!connectionsToFlush.isEmpty()) {
@@ -152,13 +128,5 @@ public final class NodeLoop extends SingleThreadIoEventLoop {
         while (!connectionsToFlush.isEmpty()) {
             connectionsToFlush.remove().flush();
         }
-    }
-
-    /** Handles the ready sockets without blocking and without running a task. Returns whether there were any. */
-    public boolean pollSockets() {
-        polling = true;
-        int readyCount = super.runIo();
-        polling = false;
-        return readyCount > 0;
     }
 }

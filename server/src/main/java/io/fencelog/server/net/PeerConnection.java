@@ -12,6 +12,7 @@ import io.fencelog.server.security.Caller;
 import io.fencelog.server.security.CallerRole;
 import io.fencelog.server.security.LimitedLogger;
 import io.netty.channel.Channel;
+import io.netty.handler.ssl.SslHandler;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -74,8 +75,8 @@ final class PeerConnection extends Connection {
     }
 
     @Override
-    void attach(Channel socket, MessageChannel channel) {
-        super.attach(socket, channel);
+    void attach(Channel socket, @Nullable SslHandler tls, MessageChannel channel) {
+        super.attach(socket, tls, channel);
         transport.addConnection(this);
         if (link == null) {
             checkLimit(transport.getOptions().connectionLimit());

@@ -129,7 +129,7 @@ final class PeerLink {
             onDialFailed(reason);
         } else if (!isUsable(dialed)
                 && !isUsable(accepted)
-                && !sockets.getLoop().isShuttingDown()) {
+                && !sockets.getLoop().isHalted()) {
             if (!transport.isIdleCloseExpected(peerId)) {
                 LOG.info("lost the {} connection with node {}: {}", trafficClass, peerId, reason);
             }

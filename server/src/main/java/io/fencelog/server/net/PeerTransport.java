@@ -76,6 +76,7 @@ public final class PeerTransport implements PeerNetwork {
         loop.scheduleGuarded(this::closeIdleConnections, IDLE_CHECK_INTERVAL_MILLIS);
         return sockets.listen(
                 PORT_NAME,
+                loop.getIoThreads()::selectPeerThread,
                 address,
                 WireVersion.MIN_PEER,
                 MessageChannel.MAX_FRAME_BYTES,
@@ -255,7 +256,7 @@ public final class PeerTransport implements PeerNetwork {
     private void checkOwnAddress() {
         NodeLoop loop = sockets.getLoop();
         checkAddress(sockets.getNodeId(), TrafficClass.CONTROL, cause -> {
-            if (!getAdmission().isOwnAddressVerified() && !loop.isShuttingDown()) {
+            if (!getAdmission().isOwnAddressVerified() && !loop.isHalted()) {
                 loop.schedule(
                         () -> loop.runGuarded(this::checkOwnAddress), OWN_ADDRESS_RETRY_MILLIS, TimeUnit.MILLISECONDS);
             }

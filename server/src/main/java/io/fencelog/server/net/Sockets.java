@@ -5,7 +5,7 @@ import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
-import io.fencelog.protocol.codec.MessageCodec;
+import io.fencelog.protocol.transport.CertificateGuard;
 import io.fencelog.protocol.transport.HostResolver;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.protocol.transport.RevocationSet;
@@ -15,9 +15,11 @@ import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
@@ -25,6 +27,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
@@ -49,7 +52,6 @@ public final class Sockets {
     private final String clusterId;
     private final int nodeId;
     private final @Nullable TlsContexts tls;
-    private final MessageCodec codec = new MessageCodec();
     private final Map<String, Channel> listenersByPortName = new HashMap<>();
 
     private Supplier<NodeIdentity> identitySource = () -> NodeIdentity.UNKNOWN;
@@ -107,6 +109,7 @@ public final class Sockets {
     /** Binds a port and gives each accepted socket to a new connection. Blocks, so it is called from another thread. */
     InetSocketAddress listen(
             String portName,
+            Supplier<IoThreads.IoThread> threads,
             InetSocketAddress address,
             int minWireVersion,
             int maxFrameBytes,
@@ -116,19 +119,15 @@ public final class Sockets {
                 .group(loop)
                 .channel(Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.AUTO_READ, false)
-                .childHandler(new ChannelInitializer<>() {
+                .handler(new SimpleChannelInboundHandler<Channel>() {
                     @Override
-                    protected void initChannel(Channel channel) {
-                        configureReads(channel);
-                        if (tls != null) {
-                            channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
-                        }
-                        Connection connection = connections.get();
+                    protected void channelRead0(ChannelHandlerContext context, Channel socket) {
                         Hello hello = createHello(minWireVersion, TrafficClass.CONTROL, false);
-                        connection.attach(
-                                channel, MessageChannel.accept(channel, hello, maxFrameBytes, codec, connection));
+                        acceptSocket(socket, threads.get(), hello, maxFrameBytes, connections.get());
                     }
                 })
+                // Required, but unused: it would run on the socket's I/O thread, and a connection belongs to the loop.
+                .childHandler(new ChannelInboundHandlerAdapter())
                 .bind(address)
                 .awaitUninterruptibly();
         if (!binding.isSuccess()) {
@@ -168,12 +167,14 @@ public final class Sockets {
         Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
         configureReads(channel);
         channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
-        loop.register(channel);
-        if (tls != null) {
-            channel.pipeline().addLast(tls.createClientHandler(channel.alloc(), host, port));
-        }
-        connection.attach(channel, MessageChannel.dial(channel, hello, codec, connection));
-        HostResolver.SYSTEM.connectChannel(channel, host, port, connection::close);
+        IoThreads.IoThread thread = loop.getIoThreads().selectPeerThread();
+        SslHandler tlsHandler =
+                tls == null ? null : addTls(channel, tls.createClientHandler(channel.alloc(), host, port));
+        MessageChannel messages = MessageChannel.dial(channel, hello, thread.owner(), connection);
+        thread.loop().register(channel);
+        connection.attach(channel, tlsHandler, messages);
+        HostResolver.SYSTEM.connectChannel(
+                channel, host, port, reason -> loop.executeGuarded(() -> connection.close(reason)));
     }
 
     Hello createHello(TrafficClass trafficClass, boolean addressCheck) {
@@ -189,6 +190,23 @@ public final class Sockets {
                 trafficClass,
                 identitySource.get(),
                 addressCheck);
+    }
+
+    /** The socket is not read until {@code connection} has added its handlers. */
+    private void acceptSocket(
+            Channel socket, IoThreads.IoThread thread, Hello hello, int maxFrameBytes, Connection connection) {
+        configureReads(socket);
+        socket.config().setAutoRead(false);
+        SslHandler tlsHandler = tls == null ? null : addTls(socket, tls.createServerHandler(socket.alloc()));
+        MessageChannel messages = MessageChannel.accept(socket, hello, maxFrameBytes, thread.owner(), connection);
+        thread.loop().register(socket);
+        connection.attach(socket, tlsHandler, messages);
+        messages.resumeReading();
+    }
+
+    private static SslHandler addTls(Channel socket, CertificateGuard guard) {
+        socket.pipeline().addLast(guard);
+        return guard.getTlsHandler();
     }
 
     private static void configureReads(Channel channel) {

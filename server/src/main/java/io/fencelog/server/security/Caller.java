@@ -15,6 +15,7 @@ import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The identity (subject CN) and role (subject OU) behind a connection.
@@ -39,7 +40,11 @@ public record Caller(String identity, CallerRole role, List<String> revocationEn
      * @throws IllegalArgumentException if the certificate does not name exactly one identity and one role
      */
     public static Caller of(Channel channel) {
-        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        return of(channel.pipeline().get(SslHandler.class));
+    }
+
+    /** Like {@link #of(Channel)}, for a thread other than the channel's, which may have emptied its pipeline. */
+    public static Caller of(@Nullable SslHandler tls) {
         if (tls == null) {
             return UNAUTHENTICATED;
         }

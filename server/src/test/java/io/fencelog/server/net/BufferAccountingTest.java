@@ -7,6 +7,7 @@ import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.codec.MessageCodec;
+import io.fencelog.protocol.transport.ChannelOwner;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.UnpooledByteBufAllocator;
@@ -27,8 +28,8 @@ class BufferAccountingTest {
     };
     private final MessageCodec codec = new MessageCodec();
     private final Message.Hello hello = new Message.Hello("test", NodeInfo.NO_NODE, TrafficClass.CONTROL);
-    private final MessageChannel channel =
-            MessageChannel.accept(socket, hello, 4 << 20, codec, new MessageChannel.Listener() {
+    private final MessageChannel channel = MessageChannel.accept(
+            socket, hello, 4 << 20, new ChannelOwner(socket.eventLoop(), codec, codec), new MessageChannel.Listener() {
                 @Override
                 public void onHello(Message.Hello remoteHello) {}
 

@@ -47,7 +47,7 @@ final class TestNode implements NodeInput, AutoCloseable {
     final BlockingQueue<Integer> disconnectedPeers = new LinkedBlockingQueue<>();
     final BlockingQueue<ClientConnection> disconnectedClients = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
-    final NodeLoop loop = new NodeLoop("test-loop", fatalErrors::add);
+    final NodeLoop loop = new NodeLoop("test-loop", 2, fatalErrors::add);
     final PeerTransport peers;
     final InetSocketAddress clientAddress;
     final InetSocketAddress peerAddress;

@@ -1,0 +1,60 @@
+package io.fencelog.server.net;
+
+import io.fencelog.protocol.codec.MessageCodec;
+import io.fencelog.protocol.transport.ChannelOwner;
+import io.netty.channel.EventLoop;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * The threads that read, decrypt, decode, encrypt and write for the connections of a {@link NodeLoop}. Without a processor to spare there are none,
+ * and the loop does that itself. See journal/io-threads.md.
+ */
+public final class IoThreads {
+    private final List<PollingLoop> loops;
+    private final IoThread clientThread;
+    private final List<IoThread> peerThreads;
+    private int peerSocketCount;
+
+    /** The event loop of some sockets, and the way from it to the node's loop. */
+    record IoThread(EventLoop loop, ChannelOwner owner) {}
+
+    IoThreads(EventLoop nodeLoop, String threadName, int threadCount) {
+        loops = Stream.generate(() -> new PollingLoop(threadName))
+                .limit(threadCount)
+                .toList();
+        MessageCodec encoder = new MessageCodec();
+        List<IoThread> threads = loops.isEmpty()
+                ? List.of(new IoThread(nodeLoop, new ChannelOwner(nodeLoop, encoder, encoder)))
+                : loops.stream()
+                        .map(loop -> new IoThread(loop, new ChannelOwner(nodeLoop, encoder, new MessageCodec())))
+                        .toList();
+        clientThread = threads.get(0);
+        peerThreads = threads.size() == 1 ? threads : threads.subList(1, threads.size());
+    }
+
+    /** Returns the number of threads for a node that has {@code processorCount} processors. */
+    public static int getThreadCount(int processorCount) {
+        return Integer.getInteger("fencelog.ioThreads", processorCount < 4 ? 0 : processorCount < 6 ? 1 : 2);
+    }
+
+    /** Returns the one thread of all clients, to which their {@link HandshakeQueue} belongs. */
+    IoThread getClientThread() {
+        return clientThread;
+    }
+
+    /** Returns the thread for another socket of a peer. Called on the node's loop. */
+    IoThread selectPeerThread() {
+        return peerThreads.get(Math.floorMod(peerSocketCount++, peerThreads.size()));
+    }
+
+    void allowPollingWhile(BooleanSupplier condition) {
+        loops.forEach(loop -> loop.allowPollingWhile(condition));
+    }
+
+    /** Closes every socket and waits for the threads to end. The node's loop must still run. */
+    void stop() {
+        loops.forEach(PollingLoop::stopThread);
+    }
+}
