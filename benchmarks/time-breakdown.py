@@ -6,7 +6,7 @@ import json
 import statistics
 from typing import Any
 
-NODE_FIGURES = ["computing", "sending", "waitingForProcessor", "waitingForInput", "onDisk", "cores"]
+NODE_FIGURES = ["computing", "sending", "waitingForProcessor", "waitingForInput", "ioCores", "onDisk", "cores"]
 
 
 def format_stage(stage: dict[str, Any]) -> str:
@@ -25,7 +25,8 @@ def main() -> None:
             print(f"{result['name']} at {result['achievedRate']}/s: p50Ms={result['p50Ms']} p99Ms={result['p99Ms']}")
             print("  mean/p50/p99 ms:", *map(format_stage, breakdown["stages"]))
             if nodes := breakdown["nodes"]:
-                print("  median/highest node:", *(format_node_figure(nodes, name) for name in NODE_FIGURES))
+                names = [name for name in NODE_FIGURES if name in nodes[0]]
+                print("  median/highest node:", *(format_node_figure(nodes, name) for name in names))
 
 
 if __name__ == "__main__":

@@ -93,6 +93,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [More threads for one node](threads.md)
 - [Periodic work on the event loop](loop-stalls.md)
 - [The cost of many shards](idle-shards.md)
+- [Sockets, TLS and decoding on I/O threads](io-threads.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)
 - [Floods of lookups](lookup-floods.md)

@@ -148,7 +148,7 @@ public final class FencelogServer implements AutoCloseable {
                 auditLog,
                 BackgroundThreads.awaitResult(loop),
                 ApplyPool.create(threads, options.processorCount(), BackgroundThreads.awaitResult(loop)::wakeUp));
-        metrics.setLoopTimes(loop.join().getTimes());
+        metrics.setLoopTimes(loop.join().getTimes(), loop.join().getIoThreads().getTimes());
         CompletableFuture<HttpListener> http =
                 threads.startStep("start-http", () -> HttpListener.start(runtime, metrics));
         resources.push(() -> closeIfStarted(http));

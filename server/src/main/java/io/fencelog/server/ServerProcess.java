@@ -83,7 +83,7 @@ public final class ServerProcess {
         Runtime runtime = Runtime.getRuntime();
         ServerOptions options = new ServerOptions(
                 runtime.maxMemory() / nodes.size(),
-                Math.max(1, runtime.availableProcessors() / nodes.size()),
+                Math.max(1, Math.round((float) runtime.availableProcessors() / nodes.size())),
                 ServerProcess::haltProcess,
                 reply -> true,
                 stores);

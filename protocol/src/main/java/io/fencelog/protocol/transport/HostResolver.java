@@ -8,11 +8,13 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.File;
 import java.io.IOException;
+import java.net.Inet6Address;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -126,13 +128,23 @@ public final class HostResolver {
     private List<InetAddress> lookUpAddresses(String host, long second) throws IOException {
         List<InetAddress> addresses;
         try {
-            addresses = nameService.lookUp(varyLetterCase(host, second));
+            addresses = new ArrayList<>();
+            for (InetAddress address : nameService.lookUp(varyLetterCase(host, second))) {
+                addresses.add(withHostName(address, host));
+            }
         } catch (UnknownHostException e) {
             // A name service other than DNS may be case-sensitive.
             addresses = nameService.lookUp(host);
         }
         lastAddressesByHost.put(host, addresses);
         return addresses;
+    }
+
+    /** Errors quote the name of an address, so it has the configured spelling. */
+    private static InetAddress withHostName(InetAddress address, String host) throws UnknownHostException {
+        return address instanceof Inet6Address scoped && scoped.getScopeId() != 0
+                ? Inet6Address.getByAddress(host, address.getAddress(), scoped.getScopeId())
+                : InetAddress.getByAddress(host, address.getAddress());
     }
 
     /**

@@ -5,6 +5,7 @@ import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.replica.core.StageTimer;
 import io.fencelog.server.net.LoopTimes;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -31,8 +32,8 @@ public final class NodeMetrics implements ReplicaMetrics {
         return timeBreakdown.startTimer(request);
     }
 
-    public void setLoopTimes(LoopTimes loopTimes) {
-        timeBreakdown.setLoopTimes(loopTimes);
+    public void setLoopTimes(LoopTimes loopTimes, List<LoopTimes> ioThreadTimes) {
+        timeBreakdown.setLoopTimes(loopTimes, ioThreadTimes);
     }
 
     /** Records the duration of one durable write to the write-ahead log. */

@@ -11,6 +11,7 @@ import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +20,7 @@ import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Defines the metrics that show where a node's time goes: the stages of sampled appends, and the activities of the event loop. */
+/** Defines the metrics that show where a node's time goes: the stages of sampled appends, and the activities of the event loop and the I/O threads. */
 final class TimeBreakdownCollector implements MultiCollector {
     /** From 10 microseconds to 7 seconds, fine enough to interpolate a percentile to within about 10%. */
     private static final double[] UPPER_BOUNDS_SECONDS = DoubleStream.concat(
@@ -32,6 +33,7 @@ final class TimeBreakdownCollector implements MultiCollector {
 
     private final Map<StageTimer.Stage, LatencyHistogram> histograms = new EnumMap<>(StageTimer.Stage.class);
     private volatile @Nullable LoopTimes loopTimes;
+    private volatile List<LoopTimes> ioThreadTimes = List.of();
 
     TimeBreakdownCollector() {
         for (StageTimer.Stage stage : StageTimer.Stage.values()) {
@@ -39,7 +41,8 @@ final class TimeBreakdownCollector implements MultiCollector {
         }
     }
 
-    void setLoopTimes(LoopTimes loopTimes) {
+    void setLoopTimes(LoopTimes loopTimes, List<LoopTimes> ioThreadTimes) {
+        this.ioThreadTimes = ioThreadTimes;
         this.loopTimes = loopTimes;
     }
 
@@ -64,7 +67,32 @@ final class TimeBreakdownCollector implements MultiCollector {
                         .dataPoint(createLoopPoint("run_queue", totals.runQueueNanos()))
                         .dataPoint(createLoopPoint("sending", totals.sendingNanos()))
                         .dataPoint(createLoopPoint("polling", totals.pollingNanos())));
-        return new MetricSnapshots(stages.build(), loop.build());
+        return new MetricSnapshots(stages.build(), loop.build(), collectIoTimes());
+    }
+
+    private CounterSnapshot collectIoTimes() {
+        List<LoopTimes.Totals> threads = ioThreadTimes.stream()
+                .flatMap(times -> times.readTotals().stream())
+                .toList();
+        return CounterSnapshot.builder()
+                .name("fencelog_io_thread_seconds")
+                .help("Time of all I/O threads by activity; running includes polling.")
+                .dataPoint(createLoopPoint(
+                        "running",
+                        threads.stream()
+                                .mapToLong(LoopTimes.Totals::runningNanos)
+                                .sum()))
+                .dataPoint(createLoopPoint(
+                        "run_queue",
+                        threads.stream()
+                                .mapToLong(LoopTimes.Totals::runQueueNanos)
+                                .sum()))
+                .dataPoint(createLoopPoint(
+                        "polling",
+                        threads.stream()
+                                .mapToLong(LoopTimes.Totals::pollingNanos)
+                                .sum()))
+                .build();
     }
 
     private static CounterSnapshot.CounterDataPointSnapshot createLoopPoint(String activity, long nanos) {

@@ -12,6 +12,11 @@ import java.util.stream.Stream;
  * and the loop does that itself. See journal/io-threads.md.
  */
 public final class IoThreads {
+    /** The event loop and the WAL writer take about 1.5 processors, and an I/O thread half of one. */
+    private static final int MIN_PROCESSORS_FOR_ONE_THREAD = 3;
+
+    private static final int MIN_PROCESSORS_FOR_TWO_THREADS = 8;
+
     private final List<PollingLoop> loops;
     private final IoThread clientThread;
     private final List<IoThread> peerThreads;
@@ -34,9 +39,17 @@ public final class IoThreads {
         peerThreads = threads.size() == 1 ? threads : threads.subList(1, threads.size());
     }
 
-    /** Returns the number of threads for a node that has {@code processorCount} processors. */
+    /** Returns the number of threads for a node that has {@code processorCount} processors, unless {@code -Dfencelog.ioThreads} sets it. */
     public static int getThreadCount(int processorCount) {
-        return Integer.getInteger("fencelog.ioThreads", processorCount < 4 ? 0 : processorCount < 6 ? 1 : 2);
+        return Integer.getInteger(
+                "fencelog.ioThreads",
+                processorCount >= MIN_PROCESSORS_FOR_TWO_THREADS
+                        ? 2
+                        : processorCount >= MIN_PROCESSORS_FOR_ONE_THREAD ? 1 : 0);
+    }
+
+    public List<LoopTimes> getTimes() {
+        return loops.stream().map(PollingLoop::getTimes).toList();
     }
 
     /** Returns the one thread of all clients, to which their {@link HandshakeQueue} belongs. */

@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** How the thread of a {@link NodeLoop} has spent its time. Only that thread records, and any thread reads. */
+/** How the thread of a {@link PollingLoop} has spent its time. Only that thread records, and any thread reads. */
 public final class LoopTimes {
     /** Reading a thread's processor time is a system call. The interval is prime, so that it follows no cycle of the loop. */
     private static final int FLUSHES_PER_SAMPLE = 31;
@@ -29,7 +29,7 @@ public final class LoopTimes {
      *
      * @param runningNanos on a processor, which includes sending and polling
      * @param runQueueNanos runnable without a processor
-     * @param sendingNanos encrypting and writing to sockets; estimated from samples, since the totals were first read
+     * @param sendingNanos flushing connections, which without an I/O thread encrypts and writes; estimated from samples, since the totals were first read
      * @param pollingNanos polling for input in vain
      */
     public record Totals(long runningNanos, long runQueueNanos, long sendingNanos, long pollingNanos) {}

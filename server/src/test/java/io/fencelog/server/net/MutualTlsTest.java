@@ -10,6 +10,7 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.protocol.transport.TlsFiles;
 import io.fencelog.server.security.Caller;
@@ -18,6 +19,7 @@ import io.fencelog.server.security.CertificateAuthority;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.net.InetSocketAddress;
@@ -28,11 +30,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import javax.net.SocketFactory;
+import javax.net.ssl.SSLSocket;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -105,6 +109,35 @@ class MutualTlsTest {
                 assertFailure(connection.exchangeHello(2), ErrorCode.FORBIDDEN, "the peer port requires role=node");
             }
         }
+    }
+
+    @Test
+    void checksTheRoleOfASocketThatClosedBeforeTheLoopSawItsHello() throws Exception {
+        TlsFiles files = authority.issueCertificate(new Caller("engine", CallerRole.CLIENT), List.of(), VALID);
+        try (SSLSocket socket = (SSLSocket) TlsContexts.load(files)
+                .getSocketFactory()
+                .createSocket(node.peerAddress.getAddress(), node.peerAddress.getPort())) {
+            BlockingConnection connection = new BlockingConnection(socket);
+            socket.startHandshake();
+            CompletableFuture<Void> stall = node.stallLoop();
+            connection.send(
+                    new Message.Hello(TestNode.CLUSTER_ID, 2, TrafficClass.CONTROL), new PeerMessage.TopologyPoll(5));
+            socket.shutdownOutput();
+            assertThatThrownBy(connection::receive).isInstanceOf(EOFException.class);
+            // The I/O thread empties the pipeline in a later task.
+            for (int count = 0; count < 3; count++) {
+                node.loop
+                        .getIoThreads()
+                        .selectPeerThread()
+                        .loop()
+                        .submit(() -> {})
+                        .sync();
+            }
+            stall.complete(null);
+        }
+        node.runOnLoop(() -> {});
+
+        assertThat(node.peerMessages).isEmpty();
     }
 
     @Test

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
@@ -47,7 +48,7 @@ final class TestNode implements NodeInput, AutoCloseable {
     final BlockingQueue<Integer> disconnectedPeers = new LinkedBlockingQueue<>();
     final BlockingQueue<ClientConnection> disconnectedClients = new LinkedBlockingQueue<>();
     final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
-    final NodeLoop loop = new NodeLoop("test-loop", 2, fatalErrors::add);
+    final NodeLoop loop;
     final PeerTransport peers;
     final InetSocketAddress clientAddress;
     final InetSocketAddress peerAddress;
@@ -55,6 +56,17 @@ final class TestNode implements NodeInput, AutoCloseable {
 
     TestNode(int nodeId, TlsContexts tls, int resetTimeoutMillis, UnaryOperator<ClusterConfig> customizer)
             throws IOException {
+        this(nodeId, tls, resetTimeoutMillis, customizer, 2);
+    }
+
+    TestNode(
+            int nodeId,
+            TlsContexts tls,
+            int resetTimeoutMillis,
+            UnaryOperator<ClusterConfig> customizer,
+            int ioThreadCount)
+            throws IOException {
+        loop = new NodeLoop("test-loop", ioThreadCount, fatalErrors::add);
         NodeConfig unusedNode = NodeConfig.of(nodeId, new Endpoints("localhost", 1, 2, 3), Path.of("unused"));
         ClusterConfig config = customizer.apply(ClusterConfig.of(CLUSTER_ID, 1, 1, "log", List.of(unusedNode)));
         Sockets sockets = new Sockets(loop, CLUSTER_ID, nodeId, tls);
@@ -100,6 +112,19 @@ final class TestNode implements NodeInput, AutoCloseable {
 
     void runOnLoop(Runnable task) {
         loop.submit(task).syncUninterruptibly();
+    }
+
+    /** Blocks the loop until the result is completed. */
+    CompletableFuture<Void> stallLoop() {
+        CompletableFuture<Void> stalled = new CompletableFuture<>();
+        CompletableFuture<Void> resumed =
+                new CompletableFuture<Void>().completeOnTimeout(null, 2 * TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        loop.execute(() -> {
+            stalled.complete(null);
+            resumed.join();
+        });
+        stalled.join();
+        return resumed;
     }
 
     void setPeerAddress(int nodeId, InetSocketAddress address) {

@@ -24,7 +24,9 @@ public final class NodeTimeSampler {
     private static final Pattern STAGE_BUCKET =
             Pattern.compile(STAGE_METRIC + "_bucket\\{stage=\"(\\w+)\",le=\"(.+)\"}");
     private static final Pattern SERIES = Pattern.compile(
-            "^((?:fencelog_(?:append_stage|loop_seconds|fsync_duration)|process_)\\S+) (\\S+)$", Pattern.MULTILINE);
+            "^((?:fencelog_(?:append_stage|loop_seconds|io_thread_seconds|fsync_duration)|process_)\\S+) (\\S+)$",
+            Pattern.MULTILINE);
+    private static final String IO_METRIC = "fencelog_io_thread_seconds_total";
     private static final String START_TIME = "process_start_time_seconds";
 
     /** The series under which a scrape has its own time. */
@@ -122,6 +124,8 @@ public final class NodeTimeSampler {
                 TimeBreakdown.roundToThousandths(sending),
                 TimeBreakdown.roundToThousandths(runQueue),
                 TimeBreakdown.roundToThousandths(1 - working - runQueue),
+                TimeBreakdown.roundToThousandths(toShare.applyAsDouble(IO_METRIC + "{activity=\"running\"}")
+                        - toShare.applyAsDouble(IO_METRIC + "{activity=\"polling\"}")),
                 TimeBreakdown.roundToThousandths(toShare.applyAsDouble("fencelog_fsync_duration_seconds_sum")),
                 TimeBreakdown.roundToThousandths(toShare.applyAsDouble("process_cpu_seconds_total")));
     }

@@ -33,6 +33,7 @@ public record TimeBreakdown(List<Stage> stages, List<NodeTime> nodes) {
     /**
      * Shares of the elapsed time. The first four are the event loop's, and add up to 1.
      *
+     * @param ioCores the processor time of the I/O threads, without their polling
      * @param onDisk the share in which a durable write of the log was in progress, on another thread
      * @param cores the processor time of all threads
      */
@@ -42,6 +43,7 @@ public record TimeBreakdown(List<Stage> stages, List<NodeTime> nodes) {
             double sending,
             double waitingForProcessor,
             double waitingForInput,
+            double ioCores,
             double onDisk,
             double cores) {}
 

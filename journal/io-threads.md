@@ -1,0 +1,62 @@
+# Sockets, TLS and decoding on I/O threads
+
+## Problem
+
+In `production`, [the loops never wait](time-breakdown-0.6.0.md#what-stands-in-the-way), and a transfer passes them eight times. A profile of two loops of `f6c8633e` (async-profiler, 21,696 samples, on a busy machine):
+
+| work | share of the loop |
+| --- | --- |
+| apply, of leaders and followers | 28% |
+| **encrypting and writing** | **13%**, 8 of it in the kernel |
+| **reading, decrypting and decoding** | **13%** |
+| handling the messages of peers and clients | 10% |
+| ticks and status | 9% |
+| confirmation and reads | 8% |
+| starting calls | 7% |
+| the rest: proposals, bundles, credits, polls, the WAL's wake-up | 12% |
+
+[Moving only the `send` calls](cheap-confirmation.md#what-stands-in-the-way-of-production) had gained nothing.
+
+## Design
+
+A socket and its Netty pipeline belong to an I/O thread. All else of a connection stays on the loop: the Hello exchange, admission, revocations, limits, liveness checks and pings.
+So a node whose loop hangs still falls silent, and those classes did not change. `MessageChannel` is the loop's half, and `InboundDecoder` the I/O thread's.
+
+- **Input** crosses as one task per socket read, with the decoded messages, in order with the socket's other events. Whatever a decoder validates or digests leaves the loop with it.
+- **At most 2 MiB wait for the loop**, counting each message's objects. Then the I/O thread blocks. A window per connection would not bound 16,384 connections, and the loop can close the largest
+  only after it has seen them. The loop never waits for an I/O thread, so there is no deadlock, and a blocked I/O thread is what a busy loop was before: no socket is served.
+- **The loop encodes**, which is 3% of it. It then knows the bytes of each connection at once, for congestion and for the buffer limits, and no message is shared with another thread. Output crosses as one task per connection and iteration.
+- **Without an I/O thread, the same code runs on the loop**, and a hand-off is a method call.
+
+One trap: the loop may see a Hello after the I/O thread has closed the socket and emptied its pipeline. The caller's role was read from that pipeline, and a pipeline without TLS means every right.
+So a connection now keeps its TLS handler from the start.
+
+## Measurements
+
+One idle 32-core virtual machine, five nodes and a million accounts; one run each of 24 s, after 18 s for `production` and 12 s for `peak`. The variants below alternated each second within these runs, so the figures mix them.
+I/O threads poll like the loop. "Withheld" is the processor time in seconds that the host withheld.
+
+| I/O threads | `production` p50 / p99 ms | withheld | server cores | `peak` p50 / p99 | server cores |
+| --- | --- | --- | --- | --- | --- |
+| 0 | 9.5 / 35; earlier runs had 5.7 to 6.7 / 14 | 33 | 7.3 | 1.51 / 4.0 | 7.2 |
+| 1 | 5.5 / 12; without the variants, 4.7 / 11 | 54 | 11.9 | | |
+| 2 | 39 / 105, and in a profiled run 5.1 / 13 | **466**, and 2 | 10.1, 15.8 | 1.47 / 3.7 | 16.5 |
+| 3 | 5.7 / 27 | 3 | 15.7 | | |
+
+More than one thread gained nothing: with the generator's threads they exceed the 16 processors of the event loops, and waited for them. With two, the loop polled for a quarter of its time.
+
+## Variants without a gain
+
+Each cell is the median p50 in ms of three or four seconds. Seconds of one variant differ by about 10%.
+
+| variant | `production`, 1 thread | `production`, 3 | `peak`, 0 | `peak`, 2 |
+| --- | --- | --- | --- | --- |
+| none | 4.7 | 5.5 | 1.50 | 1.44 |
+| a: flush connections after starting the calls, so that forwarded ones leave at once | | | 1.41 | 1.43 |
+| b: send the bundles before applying | | | 1.57 | 1.42 |
+| c: submit the WAL group before applying | | | 1.35 | 1.52 |
+| a, b and c | 5.2 | 4.9 | 1.51 | 1.45 |
+| those, and poll however long the iterations are | 5.5 | 5.0 | 1.66 | 1.55 |
+| never poll | 5.8 | 6.8 | | |
+
+An earlier flush sends more and smaller packets, and each costs its receiver what it saved the sender.
