@@ -23,8 +23,9 @@ A socket and its Netty pipeline belong to an I/O thread. All else of a connectio
 So a node whose loop hangs still falls silent, and those classes did not change. `MessageChannel` is the loop's half, and `InboundDecoder` the I/O thread's.
 
 - **Input** crosses as one task per socket read, with the decoded messages, in order with the socket's other events. Whatever a decoder validates or digests leaves the loop with it.
-- **At most 2 MiB wait for the loop**, counting each message's objects. Then the I/O thread blocks. A window per connection would not bound 16,384 connections, and the loop can close the largest
-  only after it has seen them. The loop never waits for an I/O thread, so there is no deadlock, and a blocked I/O thread is what a busy loop was before: no socket is served.
+- **2 MiB may wait for the loop**, counting each message's objects, for clients and for peers separately. A connection whose batch finds that queue full stops reading until the loop has received the batch.
+  A window per connection would not bound 16,384 connections, and the loop can close the largest only after it has seen them. So while the queue is full, a client's socket is read 4 KiB at a time.
+  The first version blocked the I/O thread on a semaphore, which is simpler, but stops its writes too. Neither thread now waits for the other.
 - **The loop encodes**, which is 3% of it. It then knows the bytes of each connection at once, for congestion and for the buffer limits, and no message is shared with another thread. Output crosses as one task per connection and iteration.
 - **Without an I/O thread, the same code runs on the loop**, and a hand-off is a method call.
 
@@ -44,6 +45,19 @@ I/O threads poll like the loop. "Withheld" is the processor time in seconds that
 | 3 | 5.7 / 27 | 3 | 15.7 | | |
 
 More than one thread gained nothing: with the generator's threads they exceed the 16 processors of the event loops, and waited for them. With two, the loop polled for a quarter of its time.
+
+## The TLS engine
+
+One record through `SslHandler` on both sides, in one thread with warm caches; median processor time of seven alternating rounds, in µs, with AES-128. AES-256 took up to 2% longer.
+
+| record | JDK | JDK with ACCP (kept) | BoringSSL |
+| --- | --- | --- | --- |
+| 300 bytes | 3.3 | 3.4 | 2.5 |
+| 2,000 bytes | 4.3 | 3.9 | 2.8 |
+| 16,000 bytes | 12.2 | 7.5 | 6.0 |
+| bytes allocated | 3,100 | 1,400 | 580 |
+
+The cost is per record, not per byte. TLS was 12% of a loop in the [national workload](national-run.md), so BoringSSL would save about 3%, on a thread that is no longer the limit, and would lose [Ed25519 and P-521 keys](tls.md#provider).
 
 ## Variants without a gain
 

@@ -2,23 +2,23 @@ package io.fencelog.protocol.transport;
 
 import io.fencelog.protocol.codec.MessageCodec;
 import io.netty.util.concurrent.EventExecutor;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * The thread that uses some {@link MessageChannel}s, as seen from the one I/O thread of their sockets. The I/O thread reads, decrypts, decodes,
  * encrypts and writes. The owner encodes, so that it knows the size of its output at once. The two may be the same thread.
  */
 public final class ChannelOwner {
-    /** The I/O thread waits while this much input is queued for the owner, which can neither count nor refuse it yet. */
-    static final int MAX_QUEUED_BYTES = 2 << 20;
+    /** While this much input is queued for the owner, which can neither count nor refuse it yet, a channel stops after its next batch. */
+    private static final int MAX_QUEUED_BYTES = 2 << 20;
 
     private final EventExecutor executor;
     private final MessageCodec encoder;
     private final MessageCodec decoder;
-    private final Semaphore freeBytes = new Semaphore(MAX_QUEUED_BYTES);
+    private final AtomicLong queuedBytes = new AtomicLong();
 
     /**
-     * @param executor must never wait for the I/O thread, and must stop after it
+     * @param executor must stop after the I/O thread
      * @param encoder belongs to {@code executor}
      * @param decoder belongs to the I/O thread
      */
@@ -26,6 +26,11 @@ public final class ChannelOwner {
         this.executor = executor;
         this.encoder = encoder;
         this.decoder = decoder;
+    }
+
+    /** Returns whether the input that awaits the owner has reached its limit. Called from any thread. */
+    public boolean isQueueFull() {
+        return queuedBytes.get() >= MAX_QUEUED_BYTES;
     }
 
     EventExecutor getExecutor() {
@@ -46,10 +51,9 @@ public final class ChannelOwner {
             event.run();
             return;
         }
-        int reservedBytes = (int) Math.min(memoryBytes, MAX_QUEUED_BYTES);
-        freeBytes.acquireUninterruptibly(reservedBytes);
+        queuedBytes.addAndGet(memoryBytes);
         executor.execute(() -> {
-            freeBytes.release(reservedBytes);
+            queuedBytes.addAndGet(-memoryBytes);
             event.run();
         });
     }

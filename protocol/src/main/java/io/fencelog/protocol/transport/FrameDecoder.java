@@ -27,6 +27,17 @@ final class FrameDecoder extends LengthFieldBasedFrameDecoder {
         return super.extractFrame(context, buffer, index, length);
     }
 
+    /** The superclass would keep reading until a frame is complete, although the channel's reading has stopped. */
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+        if (context.channel().config().isAutoRead()) {
+            super.channelReadComplete(context);
+        } else {
+            discardSomeReadBytes();
+            context.fireChannelReadComplete();
+        }
+    }
+
     /** Returns the buffer of the incomplete frame, which has no capacity if there is none. */
     ByteBuf getBuffer() {
         return internalBuffer();

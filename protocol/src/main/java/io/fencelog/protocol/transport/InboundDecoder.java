@@ -31,6 +31,10 @@ final class InboundDecoder extends ChannelInboundHandlerAdapter {
     private long frameBytes;
     private long reportedBufferBytes;
     private boolean hasFailed;
+    private boolean isUnregistered;
+
+    /** Set from a batch that found the owner's queue full until the owner has received that batch. */
+    private boolean isAwaitingOwner;
 
     /** Only the owner writes it. */
     private volatile boolean paused;
@@ -72,11 +76,7 @@ final class InboundDecoder extends ChannelInboundHandlerAdapter {
     /** Stops or continues to read and decode. Called on the owner's thread, which may still receive batches that were decoded earlier. */
     void setPaused(boolean isPaused) {
         paused = isPaused;
-        if (channel.eventLoop().inEventLoop()) {
-            updateReading();
-        } else {
-            channel.eventLoop().execute(this::updateReading);
-        }
+        runOnIoThread(this::updateReading);
     }
 
     @Override
@@ -124,14 +124,27 @@ final class InboundDecoder extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelUnregistered(ChannelHandlerContext context) {
-        frames.forEach(ByteBuf::release);
-        frames.clear();
-        frameBytes = 0;
-        submitLastEvent(receiver::onUnregistered);
+        isUnregistered = true;
+        // The last frames may hold a rejection.
+        if (!isAwaitingOwner) {
+            finishClosing();
+        }
+    }
+
+    private void runOnIoThread(Runnable task) {
+        if (channel.eventLoop().inEventLoop()) {
+            task.run();
+        } else if (!channel.eventLoop().isShuttingDown()) {
+            channel.eventLoop().execute(task);
+        }
+    }
+
+    private boolean mayRead() {
+        return !paused && !isAwaitingOwner && !hasFailed;
     }
 
     private void updateReading() {
-        if (!paused && !frames.isEmpty()) {
+        if (mayRead() && !frames.isEmpty()) {
             try {
                 decodeFrames();
             } catch (Throwable e) {
@@ -139,11 +152,11 @@ final class InboundDecoder extends ChannelInboundHandlerAdapter {
             }
             submitBatch(false);
         }
-        channel.config().setAutoRead(!paused && !hasFailed);
+        channel.config().setAutoRead(mayRead() && channel.isOpen());
     }
 
     private void decodeFrames() {
-        while (!paused && !hasFailed && !frames.isEmpty()) {
+        while (mayRead() && !frames.isEmpty()) {
             ByteBuf frame = frames.element();
             int startIndex = frame.readerIndex();
             try {
@@ -170,6 +183,26 @@ final class InboundDecoder extends ChannelInboundHandlerAdapter {
         messages = new ArrayList<>();
         messageBytes = 0;
         submitEvent(() -> receiver.onBatch(batch), addedBytes);
+        if (!isAwaitingOwner && !hasFailed && owner.isQueueFull()) {
+            isAwaitingOwner = true;
+            channel.config().setAutoRead(false);
+            submitEvent(() -> runOnIoThread(this::endAwaitingOwner), 0);
+        }
+    }
+
+    private void endAwaitingOwner() {
+        isAwaitingOwner = false;
+        updateReading();
+        if (isUnregistered && !isAwaitingOwner) {
+            finishClosing();
+        }
+    }
+
+    private void finishClosing() {
+        frames.forEach(ByteBuf::release);
+        frames.clear();
+        frameBytes = 0;
+        submitLastEvent(receiver::onUnregistered);
     }
 
     /** The owner closes the connection in response, and until then nothing more is read. */

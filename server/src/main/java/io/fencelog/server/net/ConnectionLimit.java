@@ -8,12 +8,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Optional;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +38,11 @@ public final class ConnectionLimit {
 
     private final AtomicInteger refusedCount = new AtomicInteger();
     /** The connections that have sent no byte yet, oldest first. They give way to new ones. */
-    private final Map<Channel, Long> acceptMillisBySilentChannel = Collections.synchronizedMap(new LinkedHashMap<>());
+    private final NavigableMap<Long, SilentChannel> silentChannelsByNumber = new ConcurrentSkipListMap<>();
+
+    private long acceptCount;
+
+    private record SilentChannel(Channel channel, long acceptMillis) {}
 
     /** A listening port, with its share of the descriptors that are left for connections. */
     public enum Port {
@@ -83,7 +86,11 @@ public final class ConnectionLimit {
     public @Nullable String admitChannel(Channel channel) {
         long nowMillis = TimeSource.SYSTEM.getMonotonicMillis();
         if (admittedChannels.size() >= maxCount) {
-            findSilentChannel(nowMillis).ifPresent(this::closeAtOnce);
+            Map.Entry<Long, SilentChannel> oldest = silentChannelsByNumber.firstEntry();
+            if (oldest != null && nowMillis - oldest.getValue().acceptMillis() >= MIN_SILENCE_MILLIS) {
+                removeChannel(oldest.getKey(), oldest.getValue().channel());
+                closeAtOnce(oldest.getValue().channel());
+            }
         }
         if (admittedChannels.size() >= maxCount) {
             refusedCount.incrementAndGet();
@@ -94,12 +101,13 @@ public final class ConnectionLimit {
             return refusal;
         }
         admittedChannels.add(channel);
-        acceptMillisBySilentChannel.put(channel, nowMillis);
-        channel.closeFuture().addListener(closed -> removeChannel(channel));
+        long number = acceptCount++;
+        silentChannelsByNumber.put(number, new SilentChannel(channel, nowMillis));
+        channel.closeFuture().addListener(closed -> removeChannel(number, channel));
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
-                acceptMillisBySilentChannel.remove(channel);
+                silentChannelsByNumber.remove(number);
                 context.pipeline().remove(this);
                 context.fireChannelRead(bytes);
             }
@@ -107,23 +115,13 @@ public final class ConnectionLimit {
         return null;
     }
 
-    private Optional<Channel> findSilentChannel(long nowMillis) {
-        synchronized (acceptMillisBySilentChannel) {
-            return acceptMillisBySilentChannel.entrySet().stream()
-                    .findFirst()
-                    .filter(oldest -> nowMillis - oldest.getValue() >= MIN_SILENCE_MILLIS)
-                    .map(Map.Entry::getKey);
-        }
-    }
-
-    private void removeChannel(Channel channel) {
+    private void removeChannel(long number, Channel channel) {
         admittedChannels.remove(channel);
-        acceptMillisBySilentChannel.remove(channel);
+        silentChannelsByNumber.remove(number);
     }
 
     /** Bypasses TLS, whose closing handshake would hold the descriptor. */
-    private void closeAtOnce(Channel channel) {
-        removeChannel(channel);
+    private static void closeAtOnce(Channel channel) {
         channel.eventLoop().execute(() -> {
             if (channel.isOpen()) {
                 channel.pipeline().firstContext().close();

@@ -23,20 +23,23 @@ public final class IoThreads {
     private int peerSocketCount;
 
     /** The event loop of some sockets, and the way from it to the node's loop. */
-    record IoThread(EventLoop loop, ChannelOwner owner) {}
+    record IoThread(EventLoop loop, ChannelOwner owner, ReadSizes readSizes) {}
 
     IoThreads(EventLoop nodeLoop, String threadName, int threadCount) {
         loops = Stream.generate(() -> new PollingLoop(threadName))
                 .limit(threadCount)
                 .toList();
+        List<? extends EventLoop> socketLoops = loops.isEmpty() ? List.of(nodeLoop) : loops;
         MessageCodec encoder = new MessageCodec();
-        List<IoThread> threads = loops.isEmpty()
-                ? List.of(new IoThread(nodeLoop, new ChannelOwner(nodeLoop, encoder, encoder)))
-                : loops.stream()
-                        .map(loop -> new IoThread(loop, new ChannelOwner(nodeLoop, encoder, new MessageCodec())))
-                        .toList();
-        clientThread = threads.get(0);
-        peerThreads = threads.size() == 1 ? threads : threads.subList(1, threads.size());
+        // Clients have a queue of their own also on a shared thread, so that their flood does not stop the peers'
+        // input.
+        ChannelOwner clientOwner = new ChannelOwner(nodeLoop, encoder, new MessageCodec());
+        clientThread = new IoThread(socketLoops.get(0), clientOwner, new ReadSizes(clientOwner::isQueueFull));
+        peerThreads = socketLoops.stream()
+                .skip(socketLoops.size() == 1 ? 0 : 1)
+                .map(loop -> new IoThread(
+                        loop, new ChannelOwner(nodeLoop, encoder, new MessageCodec()), new ReadSizes(() -> false)))
+                .toList();
     }
 
     /** Returns the number of threads for a node that has {@code processorCount} processors, unless {@code -Dfencelog.ioThreads} sets it. */

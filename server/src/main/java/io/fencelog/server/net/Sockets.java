@@ -12,7 +12,6 @@ import io.fencelog.protocol.transport.RevocationSet;
 import io.fencelog.protocol.transport.TlsContexts;
 import io.fencelog.server.security.Caller;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -40,12 +39,6 @@ import org.jspecify.annotations.Nullable;
 public final class Sockets {
     /** Below the kernel's first SYN retransmission, so that a new attempt replaces its exponential backoff. */
     private static final int CONNECT_TIMEOUT_MILLIS = 900;
-
-    /** One read of this size per connection and iteration keeps a flooding sender from starving the others. */
-    private static final int MAX_READ_BYTES = 512 << 10;
-
-    /** The largest power of two that Netty pools with a small heap. A larger buffer is allocated for every read. */
-    private static final int MIN_READ_BYTES = 16 << 10;
 
     private final RevocationBarrier revocationBarrier = new RevocationBarrier(TimeSource.SYSTEM);
     private final NodeLoop loop;
@@ -165,9 +158,9 @@ public final class Sockets {
 
     void dial(String host, int port, Hello hello, Connection connection) {
         Channel channel = Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
-        configureReads(channel);
         channel.config().setOption(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS);
         IoThreads.IoThread thread = loop.getIoThreads().selectPeerThread();
+        channel.config().setRecvByteBufAllocator(thread.readSizes());
         SslHandler tlsHandler =
                 tls == null ? null : addTls(channel, tls.createClientHandler(channel.alloc(), host, port));
         MessageChannel messages = MessageChannel.dial(channel, hello, thread.owner(), connection);
@@ -195,8 +188,7 @@ public final class Sockets {
     /** The socket is not read until {@code connection} has added its handlers. */
     private void acceptSocket(
             Channel socket, IoThreads.IoThread thread, Hello hello, int maxFrameBytes, Connection connection) {
-        configureReads(socket);
-        socket.config().setAutoRead(false);
+        socket.config().setRecvByteBufAllocator(thread.readSizes()).setAutoRead(false);
         SslHandler tlsHandler = tls == null ? null : addTls(socket, tls.createServerHandler(socket.alloc()));
         MessageChannel messages = MessageChannel.accept(socket, hello, maxFrameBytes, thread.owner(), connection);
         thread.loop().register(socket);
@@ -207,12 +199,5 @@ public final class Sockets {
     private static SslHandler addTls(Channel socket, CertificateGuard guard) {
         socket.pipeline().addLast(guard);
         return guard.getTlsHandler();
-    }
-
-    private static void configureReads(Channel channel) {
-        channel.config()
-                .setRecvByteBufAllocator(
-                        new AdaptiveRecvByteBufAllocator(MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES)
-                                .maxMessagesPerRead(1));
     }
 }

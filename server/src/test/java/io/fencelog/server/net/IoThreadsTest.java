@@ -8,6 +8,7 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.server.config.Limit;
+import io.netty.channel.Channel;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -64,22 +65,19 @@ class IoThreadsTest {
     }
 
     @Test
-    void threadStopsDecodingWhileTheLoopIsStalled() throws Exception {
+    void threadStopsReadingWhileTheLoopIsStalled() throws Exception {
         int callCount = 200 * CALLS_PER_FRAME;
-        try (TestNode node = startNode(1, 1, callCount);
+        try (TestNode node = startNode(1, 1, 2 * callCount);
                 BlockingConnection client = openClient(node)) {
-            Thread ioThread = node.loop
-                    .getIoThreads()
-                    .getClientThread()
-                    .loop()
-                    .submit(Thread::currentThread)
-                    .get();
+            client.send(new Message.Call(0, 0, new Request.Describe()));
+            Channel socket = ((ClientSocket) takeNext(node.calls).connection()).getSocket();
             CompletableFuture<Void> stall = node.stallLoop();
             FutureTask<Void> sender = startSending(client, callCount);
-            // A thread in epoll_wait is RUNNABLE.
-            while (ioThread.getState() != Thread.State.WAITING) {
+            while (socket.config().isAutoRead()) {
                 Thread.sleep(1);
             }
+            assertThat(node.loop.getIoThreads().getClientThread().owner().isQueueFull())
+                    .isTrue();
             stall.complete(null);
 
             for (long callId = 1; callId <= callCount; callId++) {
