@@ -8,8 +8,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.lang.management.ManagementFactory;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,12 +33,16 @@ public final class ConnectionLimit {
 
     private final int maxCount;
     private final String refusal;
-    /** A connection may close on another thread. */
-    private final AtomicInteger count = new AtomicInteger();
+    /** A connection may receive input and close on another thread. */
+    private final Set<Channel> admittedChannels = ConcurrentHashMap.newKeySet();
 
     private final AtomicInteger refusedCount = new AtomicInteger();
     /** The connections that have sent no byte yet, oldest first. They give way to new ones. */
-    private final Map<Channel, Long> acceptMillisBySilentChannel = new LinkedHashMap<>();
+    private final NavigableMap<Long, SilentChannel> silentChannelsByNumber = new ConcurrentSkipListMap<>();
+
+    private long acceptCount;
+
+    private record SilentChannel(Channel channel, long acceptMillis) {}
 
     /** A listening port, with its share of the descriptors that are left for connections. */
     public enum Port {
@@ -78,44 +85,47 @@ public final class ConnectionLimit {
     /** Counts an accepted channel, whose pipeline is complete, until it closes. Returns why to refuse it, or null. */
     public @Nullable String admitChannel(Channel channel) {
         long nowMillis = TimeSource.SYSTEM.getMonotonicMillis();
-        if (count.get() >= maxCount) {
-            acceptMillisBySilentChannel.entrySet().stream()
-                    .findFirst()
-                    .filter(oldest -> nowMillis - oldest.getValue() >= MIN_SILENCE_MILLIS)
-                    .ifPresent(oldest -> closeAtOnce(oldest.getKey()));
+        if (admittedChannels.size() >= maxCount) {
+            Map.Entry<Long, SilentChannel> oldest = silentChannelsByNumber.firstEntry();
+            if (oldest != null && nowMillis - oldest.getValue().acceptMillis() >= MIN_SILENCE_MILLIS) {
+                removeChannel(oldest.getKey(), oldest.getValue().channel());
+                closeAtOnce(oldest.getValue().channel());
+            }
         }
-        if (count.get() >= maxCount) {
-            countUntilClosed(channel, refusedCount);
+        if (admittedChannels.size() >= maxCount) {
+            refusedCount.incrementAndGet();
+            channel.closeFuture().addListener(closed -> refusedCount.decrementAndGet());
             if (refusedCount.get() > MAX_PENDING_REFUSALS) {
                 closeAtOnce(channel);
             }
             return refusal;
         }
-        countUntilClosed(channel, count);
-        acceptMillisBySilentChannel.put(channel, nowMillis);
+        admittedChannels.add(channel);
+        long number = acceptCount++;
+        silentChannelsByNumber.put(number, new SilentChannel(channel, nowMillis));
+        channel.closeFuture().addListener(closed -> removeChannel(number, channel));
         channel.pipeline().addFirst(new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object bytes) {
+                silentChannelsByNumber.remove(number);
                 context.pipeline().remove(this);
                 context.fireChannelRead(bytes);
-            }
-
-            @Override
-            public void handlerRemoved(ChannelHandlerContext context) {
-                acceptMillisBySilentChannel.remove(channel);
             }
         });
         return null;
     }
 
-    private static void countUntilClosed(Channel channel, AtomicInteger counter) {
-        counter.incrementAndGet();
-        channel.closeFuture().addListener(closed -> counter.decrementAndGet());
+    private void removeChannel(long number, Channel channel) {
+        admittedChannels.remove(channel);
+        silentChannelsByNumber.remove(number);
     }
 
     /** Bypasses TLS, whose closing handshake would hold the descriptor. */
-    private void closeAtOnce(Channel channel) {
-        acceptMillisBySilentChannel.remove(channel);
-        channel.pipeline().firstContext().close();
+    private static void closeAtOnce(Channel channel) {
+        channel.eventLoop().execute(() -> {
+            if (channel.isOpen()) {
+                channel.pipeline().firstContext().close();
+            }
+        });
     }
 }
