@@ -266,6 +266,9 @@
     <data name="recordKey" id="5" type="bytes"/>
     <data name="idempotencyKey" id="6" type="text"/>
   </sbe:message>
+  <sbe:message name="KeyTime" id="197" description="Followed by a Resolve or a LookUpKey that has a key">
+    <field name="createdAtMillis" id="1" type="int64"/>
+  </sbe:message>
   <sbe:message name="Replay" id="162" description="Followed by one request"/>
   <sbe:message name="Relay" id="137" description="Followed by one request">
     <field name="relayCount" id="1" type="int32"/>

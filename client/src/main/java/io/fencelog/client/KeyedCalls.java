@@ -67,7 +67,8 @@ final class KeyedCalls {
         if (verdict.status() == RecordVerdict.Status.PAYLOAD_MISMATCH) {
             throw new FencelogException(
                     ErrorCode.PAYLOAD_MISMATCH,
-                    "the idempotency key of requestId=" + id + " was committed with a different payload");
+                    "the idempotency key of requestId=" + id
+                            + " was committed with a different payload or createdAtMillis");
         }
         return Replies.toVerdict(id, verdict);
     }

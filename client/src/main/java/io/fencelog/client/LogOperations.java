@@ -17,6 +17,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.RecordPages;
@@ -96,8 +97,15 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
 
     /** Returns the final verdict of an idempotency key. After never, no record with these two keys can commit. */
     public final CompletableFuture<Verdict> resolve(byte[] key, String idempotencyKey) {
+        return resolve(key, idempotencyKey, KeyTimes.NO_TIME);
+    }
+
+    /** Like {@link #resolve(byte[], String)}, with the time of {@link #append(byte[], byte[], String, long)}. */
+    public final CompletableFuture<Verdict> resolve(byte[] key, String idempotencyKey, long createdAtMillis) {
         RequestId id = getRequestId(key, idempotencyKey);
-        return call(id.shard(), markReplay(new IdempotencyKey(key.clone(), idempotencyKey).createResolve()))
+        return call(
+                        id.shard(),
+                        markReplay(copyKey(key, idempotencyKey, createdAtMillis).createResolve()))
                 .thenApply(reply -> KeyedCalls.toVerdict(id, reply));
     }
 
@@ -110,15 +118,39 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
      * @throws FencelogException {@code OVERLOADED} if the buffer is full or the shard is overloaded; nothing was sent
      */
     public final CompletableFuture<Outcome> append(byte[] key, byte[] payload, String idempotencyKey) {
+        return append(key, payload, idempotencyKey, KeyTimes.NO_TIME);
+    }
+
+    /**
+     * Like {@link #append(byte[], byte[], String)}, for a key that can expire under the setting {@code requireKeyTime}. The future
+     * fails with {@code KEY_EXPIRED} after the retention, and with {@code PAYLOAD_MISMATCH} if the first record had another time.
+     *
+     * @param createdAtMillis when the caller created the request, and so the same in every attempt; 0 for no time
+     */
+    public final CompletableFuture<Outcome> append(
+            byte[] key, byte[] payload, String idempotencyKey, long createdAtMillis) {
         KeyId id = KeyId.of(key, idempotencyKey);
         return KeyedCalls.append(
-                this, id.toRequestId(getShard(key)), KeyedBatch.createAppend(id, key, payload, idempotencyKey));
+                this,
+                id.toRequestId(getShard(key)),
+                KeyedBatch.createAppend(id, key, payload, idempotencyKey, createdAtMillis));
     }
 
     /** Reads the verdict of an idempotency key linearizably. An empty result is no verdict: the record may commit later. */
     public final CompletableFuture<Optional<Verdict>> lookUp(byte[] key, String idempotencyKey) {
+        return lookUp(key, idempotencyKey, KeyTimes.NO_TIME);
+    }
+
+    /** Like {@link #lookUp(byte[], String)}, with the time of {@link #append(byte[], byte[], String, long)}. */
+    public final CompletableFuture<Optional<Verdict>> lookUp(byte[] key, String idempotencyKey, long createdAtMillis) {
         return sendLookup(
-                getRequestId(key, idempotencyKey), new IdempotencyKey(key.clone(), idempotencyKey).createLookup());
+                getRequestId(key, idempotencyKey),
+                copyKey(key, idempotencyKey, createdAtMillis).createLookup());
+    }
+
+    private static IdempotencyKey copyKey(byte[] key, String idempotencyKey, long createdAtMillis) {
+        return new IdempotencyKey(
+                key.clone(), idempotencyKey, KeyTimes.checkTimeMillis("createdAtMillis", createdAtMillis));
     }
 
     /** Like {@link #lookUp(byte[], String)}, for a request ID. A shard that has run release 0.4.0 refuses an absent one. */

@@ -46,6 +46,11 @@ public final class AppliedRecordCursor {
         return commands.getTimestampMillis();
     }
 
+    /** See {@link KeyedBatch#getCreatedAtMillis}. The current record must have an idempotency key. */
+    public long getCreatedAtMillis() {
+        return KeyedBatch.getCreatedAtMillis(batch, commands.getBodyIndex() + commands.getBodyLength());
+    }
+
     public byte[] copyResult() {
         return Results.copyResult(applied.results(), resultIndex);
     }

@@ -5,10 +5,18 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** An idempotency key as its caller spelled it, and the key of the record that it identifies. */
-public record IdempotencyKey(byte[] recordKey, String text) {
+/**
+ * An idempotency key as its caller spelled it, and the key of the record that it identifies.
+ *
+ * @param createdAtMillis when the caller created the request, or {@link KeyTimes#NO_TIME}. It is no part of the identity
+ */
+public record IdempotencyKey(byte[] recordKey, String text, long createdAtMillis) {
     private static final Pattern UUID_OR_ULID = Pattern.compile(
             "[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-7][0-9a-hjkmnp-tv-z]{25}", Pattern.CASE_INSENSITIVE);
+
+    public IdempotencyKey(byte[] recordKey, String text) {
+        this(recordKey, text, KeyTimes.NO_TIME);
+    }
 
     /** Returns a UUID or a ULID in lower case, and any other key as it is. This is part of a request's identity, so it never changes. */
     static String normalizeCase(String text) {
@@ -53,6 +61,7 @@ public record IdempotencyKey(byte[] recordKey, String text) {
 
     /** Throws {@link IllegalArgumentException} unless this key is valid and has {@code session} and {@code sequence}. */
     public void checkId(SessionId session, long sequence) {
+        KeyTimes.checkTimeMillis("createdAtMillis", createdAtMillis);
         if (!getId().equals(KeyId.of(session, sequence))) {
             throw new IllegalArgumentException("epoch=" + session.epoch() + " and sequence=" + sequence
                     + " are not those of idempotencyKey=" + text);

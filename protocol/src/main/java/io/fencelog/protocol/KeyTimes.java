@@ -28,6 +28,15 @@ public final class KeyTimes {
         return timeMillis >= MIN_TIME_MILLIS && timeMillis < END_TIME_MILLIS ? timeMillis : NO_TIME;
     }
 
+    /** Throws {@link IllegalArgumentException} unless the parameter {@code name} is {@link #NO_TIME} or a plausible time. */
+    public static long checkTimeMillis(String name, long timeMillis) {
+        if (timeMillis != NO_TIME && (timeMillis < MIN_TIME_MILLIS || timeMillis >= END_TIME_MILLIS)) {
+            throw new IllegalArgumentException(
+                    name + "=" + timeMillis + " is not a time in the years 2020 to 2099, in milliseconds since 1970");
+        }
+        return timeMillis;
+    }
+
     /** A key without a time never expires. */
     public static boolean isExpired(long timeMillis, long horizonMillis) {
         return timeMillis != NO_TIME && timeMillis < horizonMillis;

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * int8 length, idempotencyKey (ASCII)
+ * optional time: int8 tag (2), int64 createdAtMillis
  * optional sender: int8 tag (1), int64 epoch, int8 clientIdLength, clientId (ASCII)          (little-endian)
  * </pre>
  *
@@ -24,6 +25,8 @@ public final class KeyedBatch {
     public static final int NO_SENDER = -1;
 
     private static final byte SENDER_TAG = 1;
+    private static final byte TIME_TAG = 2;
+    private static final int TIME_BYTES = 1 + Long.BYTES;
     private static final int SENDER_EPOCH_FIELD = 1;
     private static final int SENDER_LENGTH_FIELD = 9;
     private static final int SENDER_HEADER_BYTES = 10;
@@ -32,7 +35,14 @@ public final class KeyedBatch {
 
     /** {@code id} is that of {@code key} and {@code idempotencyKey}. Throws if the payload is too long. */
     public static Command.Append createAppend(KeyId id, byte[] key, byte[] payload, String idempotencyKey) {
+        return createAppend(id, key, payload, idempotencyKey, KeyTimes.NO_TIME);
+    }
+
+    /** Also throws unless {@code createdAtMillis} passes {@link KeyTimes#checkTimeMillis}. */
+    public static Command.Append createAppend(
+            KeyId id, byte[] key, byte[] payload, String idempotencyKey, long createdAtMillis) {
         Limits.checkRecord(key.length, payload.length);
+        boolean hasTime = KeyTimes.checkTimeMillis("createdAtMillis", createdAtMillis) != KeyTimes.NO_TIME;
         SessionId session = id.getSession();
         byte[] clientId = session.clientId().getBytes(StandardCharsets.US_ASCII);
         byte[] batch = new byte
@@ -42,12 +52,24 @@ public final class KeyedBatch {
                         + key.length
                         + payload.length
                         + 1
-                        + idempotencyKey.length()];
+                        + idempotencyKey.length()
+                        + (hasTime ? TIME_BYTES : 0)];
         ByteBuffer output = LittleEndian.wrap(batch);
         RecordBatch.putHeader(output, clientId, session.epoch(), id.getSequence(), 1);
         output.putShort((short) key.length).putInt(payload.length).put(key).put(payload);
         output.put((byte) idempotencyKey.length()).put(idempotencyKey.getBytes(StandardCharsets.US_ASCII));
+        if (hasTime) {
+            output.put(TIME_TAG).putLong(createdAtMillis);
+        }
         return new Command.Append(batch);
+    }
+
+    /** Returns the time of the current record of {@code batch}, which ends at {@code endIndex}, or {@link KeyTimes#NO_TIME}. */
+    public static long getCreatedAtMillis(RecordBatch batch, int endIndex) {
+        int keyEndIndex = getKeyEndIndex(batch);
+        return hasTime(batch.getArray(), keyEndIndex, endIndex)
+                ? LittleEndian.getLong(batch.getArray(), keyEndIndex + 1)
+                : KeyTimes.NO_TIME;
     }
 
     /** Returns a copy of {@code append}, which has no sender yet, with {@code sender}. */
@@ -74,7 +96,8 @@ public final class KeyedBatch {
     /** Returns where the sender of the current record starts in the array of {@code batch}, which ends at {@code endIndex}. */
     public static int findSenderIndex(RecordBatch batch, int endIndex) {
         int keyEndIndex = getKeyEndIndex(batch);
-        return keyEndIndex < endIndex ? keyEndIndex : NO_SENDER;
+        int senderIndex = keyEndIndex + (hasTime(batch.getArray(), keyEndIndex, endIndex) ? TIME_BYTES : 0);
+        return senderIndex < endIndex ? senderIndex : NO_SENDER;
     }
 
     public static SessionId decodeSender(byte[] array, int senderIndex) {
@@ -140,13 +163,17 @@ public final class KeyedBatch {
                 .array());
     }
 
-    /** Throws {@link IllegalArgumentException} unless the key yields the header's request ID, and only a valid sender follows it. */
+    /** Throws {@link IllegalArgumentException} unless the key yields the header's request ID, and only valid fields follow it. */
     static void checkIdentity(RecordBatch batch) {
         byte[] array = batch.getArray();
         int lengthIndex = batch.getPayloadIndex() + batch.getPayloadLength();
         Limits.checkRange("recordCount with an idempotency key", batch.getRecordCount(), 1, 1);
         Limits.checkRange("batch length", array.length, lengthIndex + 1L, RecordBatch.MAX_BYTES);
         int endIndex = getKeyEndIndex(batch);
+        if (hasTime(array, endIndex, array.length)) {
+            KeyTimes.checkTimeMillis("createdAtMillis", getCreatedAtMillis(batch, array.length));
+            endIndex += TIME_BYTES;
+        }
         if (endIndex < array.length) {
             endIndex = checkSender(array, endIndex);
         }
@@ -177,6 +204,10 @@ public final class KeyedBatch {
     /** Returns the length of the idempotency key of the current record. */
     static int getIdempotencyKeyLength(RecordBatch batch) {
         return Byte.toUnsignedInt(batch.getArray()[batch.getPayloadIndex() + batch.getPayloadLength()]);
+    }
+
+    private static boolean hasTime(byte[] array, int keyEndIndex, int endIndex) {
+        return keyEndIndex + TIME_BYTES <= endIndex && array[keyEndIndex] == TIME_TAG;
     }
 
     private static int getKeyEndIndex(RecordBatch batch) {

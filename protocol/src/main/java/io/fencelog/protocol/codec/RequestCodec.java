@@ -5,6 +5,7 @@ import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.codec.sbe.AdministerDecoder;
@@ -39,6 +40,8 @@ import io.fencelog.protocol.codec.sbe.GetMembershipDecoder;
 import io.fencelog.protocol.codec.sbe.GetMembershipEncoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochDecoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochEncoder;
+import io.fencelog.protocol.codec.sbe.KeyTimeDecoder;
+import io.fencelog.protocol.codec.sbe.KeyTimeEncoder;
 import io.fencelog.protocol.codec.sbe.LookUpKeyDecoder;
 import io.fencelog.protocol.codec.sbe.LookUpKeyEncoder;
 import io.fencelog.protocol.codec.sbe.OpenDecoder;
@@ -72,6 +75,7 @@ final class RequestCodec {
 
     private final AppendEncoder appendEncoder = new AppendEncoder();
     private final QueryEncoder queryEncoder = new QueryEncoder();
+    private final KeyTimeEncoder keyTimeEncoder = new KeyTimeEncoder();
     private final ResolveEncoder resolveEncoder = new ResolveEncoder();
     private final ReadEncoder readEncoder = new ReadEncoder();
     private final GrantEpochEncoder grantEpochEncoder = new GrantEpochEncoder();
@@ -99,6 +103,7 @@ final class RequestCodec {
     private final EncodedBackupRequestEncoder backupEncoder = new EncodedBackupRequestEncoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
     private final QueryDecoder queryDecoder = new QueryDecoder();
+    private final KeyTimeDecoder keyTimeDecoder = new KeyTimeDecoder();
     private final ResolveDecoder resolveDecoder = new ResolveDecoder();
     private final ReadDecoder readDecoder = new ReadDecoder();
     private final GrantEpochDecoder grantEpochDecoder = new GrantEpochDecoder();
@@ -138,6 +143,7 @@ final class RequestCodec {
             output.begin(queryEncoder).putQuery(query.query(), 0, query.query().length);
         } else if (request instanceof Command.Resolve resolve) {
             IdempotencyKey key = Objects.requireNonNullElse(resolve.key(), NO_KEY);
+            encodeKeyTime(key, output);
             output.begin(resolveEncoder)
                     .epoch(resolve.session().epoch())
                     .firstSequence(resolve.firstSequence())
@@ -217,6 +223,7 @@ final class RequestCodec {
             output.begin(backupEncoder).putBody(body, 0, body.length);
         } else if (request instanceof Request.LookUpKey lookup) {
             IdempotencyKey key = Objects.requireNonNullElse(lookup.key(), NO_KEY);
+            encodeKeyTime(key, output);
             output.begin(lookUpKeyEncoder)
                     .epoch(lookup.session().epoch())
                     .sequence(lookup.sequence())
@@ -250,14 +257,7 @@ final class RequestCodec {
                 input.begin(queryDecoder);
                 yield new Request.Query(input.readBytes());
             }
-            case ResolveDecoder.TEMPLATE_ID -> {
-                ResolveDecoder fields = input.begin(resolveDecoder);
-                yield new Command.Resolve(
-                        new SessionId(input.readText(), fields.epoch()),
-                        fields.firstSequence(),
-                        fields.count(),
-                        readKey(input, fields.hasKey() != 0));
-            }
+            case ResolveDecoder.TEMPLATE_ID -> decodeResolve(input, KeyTimes.NO_TIME);
             case ReadDecoder.TEMPLATE_ID -> {
                 ReadDecoder fields = input.begin(readDecoder);
                 yield new Request.Read(
@@ -351,12 +351,12 @@ final class RequestCodec {
                 input.begin(backupDecoder);
                 yield BackupLayouts.decode(BackupRequest.class, input.readBytes());
             }
-            case LookUpKeyDecoder.TEMPLATE_ID -> {
-                LookUpKeyDecoder fields = input.begin(lookUpKeyDecoder);
-                yield new Request.LookUpKey(
-                        new SessionId(input.readText(), fields.epoch()),
-                        fields.sequence(),
-                        readKey(input, fields.hasKey() != 0));
+            case LookUpKeyDecoder.TEMPLATE_ID -> decodeLookup(input, KeyTimes.NO_TIME);
+            case KeyTimeDecoder.TEMPLATE_ID -> {
+                long createdAtMillis = input.begin(keyTimeDecoder).createdAtMillis();
+                yield input.peekTemplateId() == ResolveDecoder.TEMPLATE_ID
+                        ? decodeResolve(input, createdAtMillis)
+                        : decodeLookup(input, createdAtMillis);
             }
             case SessionReadDecoder.TEMPLATE_ID -> {
                 SessionReadDecoder fields = input.begin(sessionReadDecoder);
@@ -391,8 +391,31 @@ final class RequestCodec {
         };
     }
 
-    private static @Nullable IdempotencyKey readKey(MessageInput input, boolean hasKey) {
-        IdempotencyKey key = new IdempotencyKey(input.readBytes(), input.readText());
+    private void encodeKeyTime(IdempotencyKey key, MessageOutput output) {
+        if (key.createdAtMillis() != KeyTimes.NO_TIME) {
+            output.begin(keyTimeEncoder).createdAtMillis(key.createdAtMillis());
+        }
+    }
+
+    private Command.Resolve decodeResolve(MessageInput input, long createdAtMillis) {
+        ResolveDecoder fields = input.begin(resolveDecoder);
+        return new Command.Resolve(
+                new SessionId(input.readText(), fields.epoch()),
+                fields.firstSequence(),
+                fields.count(),
+                readKey(input, fields.hasKey() != 0, createdAtMillis));
+    }
+
+    private Request.LookUpKey decodeLookup(MessageInput input, long createdAtMillis) {
+        LookUpKeyDecoder fields = input.begin(lookUpKeyDecoder);
+        return new Request.LookUpKey(
+                new SessionId(input.readText(), fields.epoch()),
+                fields.sequence(),
+                readKey(input, fields.hasKey() != 0, createdAtMillis));
+    }
+
+    private static @Nullable IdempotencyKey readKey(MessageInput input, boolean hasKey, long createdAtMillis) {
+        IdempotencyKey key = new IdempotencyKey(input.readBytes(), input.readText(), createdAtMillis);
         return hasKey ? key : null;
     }
 }
