@@ -173,6 +173,9 @@
   <sbe:message name="Append" id="100">
     <data name="batch" id="1" type="bytes" description="A RecordBatch"/>
   </sbe:message>
+  <sbe:message name="KeyedAppends" id="170" description="Followed by that many Append messages">
+    <field name="appendCount" id="1" type="int32"/>
+  </sbe:message>
   <sbe:message name="Query" id="101">
     <data name="query" id="1" type="bytes"/>
   </sbe:message>
@@ -287,6 +290,9 @@
   <sbe:message name="Applied" id="200">
     <field name="firstOffset" id="1" type="int64"/>
     <data name="results" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="Parts" id="270" description="Followed by that many other replies">
+    <field name="replyCount" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Value" id="201">
     <data name="bytes" id="1" type="bytes"/>

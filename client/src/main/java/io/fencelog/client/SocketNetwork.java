@@ -7,6 +7,7 @@ import io.fencelog.protocol.AppendSampling;
 import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RecordBatch;
@@ -162,10 +163,11 @@ final class SocketNetwork implements ClientNetwork {
     }
 
     private static void reportSampledRecords(Message.Call call, Consumer<RequestId> listener) {
-        RecordBatch batch = AppendSampling.findSampledBatch(call.request());
-        while (batch != null && batch.next()) {
-            listener.accept(new RequestId(
-                    batch.decodeSession().clientId(), call.shard(), batch.getEpoch(), batch.getSequence()));
+        for (Command.Append append : AppendSampling.listSampledAppends(call.request())) {
+            for (RecordBatch batch = new RecordBatch().wrap(append.batch(), 0); batch.next(); ) {
+                listener.accept(new RequestId(
+                        batch.decodeSession().clientId(), call.shard(), batch.getEpoch(), batch.getSequence()));
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.ClusterVersion;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -24,6 +25,7 @@ import io.fencelog.replica.serve.DestinationChecks;
 import io.fencelog.replica.serve.GrowthFilter;
 import io.fencelog.replica.serve.KeyExpiry;
 import io.fencelog.replica.serve.KeyRequests;
+import io.fencelog.replica.serve.KeyedAppendBatches;
 import io.fencelog.replica.serve.LeaderTask;
 import io.fencelog.replica.serve.MachineDeadlines;
 import io.fencelog.replica.serve.PrerequisiteKeys;
@@ -55,6 +57,7 @@ final class LeaderService {
     private final RequestValidator validator;
     private final SessionRequests sessions;
     private final KeyRequests keys;
+    private final KeyedAppendBatches keyedBatches;
     private final DestinationChecks destinations;
     private final BackupCuts backupCuts;
     private final BackupDonor backupDonor;
@@ -81,7 +84,9 @@ final class LeaderService {
         SessionOpener opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);
         GrowthFilter growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
-        keys = new KeyRequests(replica, context, proposals, growth, new KeyLossFilter(replica, context));
+        KeyLossFilter losses = new KeyLossFilter(replica, context);
+        keys = new KeyRequests(replica, context, proposals, growth, losses);
+        keyedBatches = new KeyedAppendBatches(replica, context, validator, proposals, keys, losses, this::appendAlone);
         KeyExpiry keyExpiry = new KeyExpiry(replica, context, proposals);
         dataLoss = new DataLossService(replica, context, catchUp, confirmation, proposals, keys, keyExpiry, sessions);
         destinations = new DestinationChecks(replica, context, new PrerequisiteKeys(state, keys));
@@ -94,7 +99,8 @@ final class LeaderService {
         tasks.add(backupCuts);
         tasks.add(new MachineDeadlines(replica, context, proposals));
 
-        handlers.addReplayable(Command.Append.class, this::checkAndAppend);
+        handlers.add(KeyedAppends.class, keyedBatches::append);
+        handlers.addReplayable(Command.Append.class, this::serveAppend);
         handlers.addReplayable(Command.Resolve.class, this::resolve);
         handlers.add(Request.LookUpKey.class, this::lookUpKey);
         handlers.add(Command.GrantEpoch.class, sessions::grantEpoch);
@@ -138,16 +144,10 @@ final class LeaderService {
                     ErrorCode.UNAVAILABLE, "shard=" + replica.getShard() + " is starting a new generation"));
             return;
         }
-        try {
-            validator.checkRequest(request);
-            if (isReplay) {
-                RequestValidator.checkReplayable(request);
-            }
-        } catch (IllegalArgumentException exception) {
-            callback.accept(new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage())));
-            return;
-        }
-        if (request instanceof Command command && !state.supports(command.getType())) {
+        Reply.Failure refusal = findValidationFailure(request, isReplay);
+        if (refusal != null) {
+            callback.accept(refusal);
+        } else if (request instanceof Command command && !state.supports(command.getType())) {
             callback.accept(state.createUnsupportedFailure(command.getType()));
         } else {
             handlers.handleRequest(request, isReplay, callback);
@@ -166,6 +166,36 @@ final class LeaderService {
             proposals.add(command, callback);
         } else {
             reads.add(request, callback);
+        }
+    }
+
+    private Reply.@Nullable Failure findValidationFailure(Request request, boolean isReplay) {
+        try {
+            validator.checkRequest(request);
+            if (isReplay) {
+                RequestValidator.checkReplayable(request);
+            }
+            return null;
+        } catch (IllegalArgumentException exception) {
+            return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private void serveAppend(Command.Append append, boolean isReplay, Consumer<Reply> callback) {
+        if (append.settlesKey() && !isReplay) {
+            keyedBatches.append(KeyedAppends.ofCheckedAppend(append), callback);
+        } else {
+            checkAndAppend(append, isReplay, callback);
+        }
+    }
+
+    /** Serves a keyed append that its batch cannot decide. */
+    private void appendAlone(Command.Append append, Consumer<Reply> callback) {
+        Reply.Failure refusal = findValidationFailure(append, false);
+        if (refusal == null) {
+            checkAndAppend(append, false, callback);
+        } else {
+            callback.accept(refusal);
         }
     }
 

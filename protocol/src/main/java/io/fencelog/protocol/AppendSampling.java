@@ -1,6 +1,6 @@
 package io.fencelog.protocol;
 
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /** Selects the appends that are timed. It depends only on the request, so that the client and every node select the same ones. */
 public final class AppendSampling {
@@ -9,13 +9,20 @@ public final class AppendSampling {
 
     private AppendSampling() {}
 
-    /** Returns the batch of one append in 16, and null for any other request. {@code request} may be invalid. */
-    public static @Nullable RecordBatch findSampledBatch(Request request) {
-        if (!(request instanceof Command.Append append) || append.batch().length < RecordBatch.HEADER_BYTES) {
-            return null;
+    /** Returns the appends of one call in 16, and none for any other request. {@code request} may be invalid. */
+    public static List<Command.Append> listSampledAppends(Request request) {
+        if (request instanceof KeyedAppends keyed) {
+            return isSampled(keyed.getAppends().get(0)) ? keyed.getAppends() : List.of();
+        }
+        return request instanceof Command.Append append && isSampled(append) ? List.of(append) : List.of();
+    }
+
+    private static boolean isSampled(Command.Append append) {
+        if (append.batch().length < RecordBatch.HEADER_BYTES) {
+            return false;
         }
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         long hash = (batch.getEpoch() + batch.getFirstSequence()) * GOLDEN_RATIO;
-        return hash >>> (Long.SIZE - SELECTION_BITS) == 0 && batch.getRecordCount() > 0 ? batch : null;
+        return hash >>> (Long.SIZE - SELECTION_BITS) == 0 && batch.getRecordCount() > 0;
     }
 }

@@ -27,7 +27,7 @@ public enum CallClass {
     private static final int MAX_REPLY_BYTES = 1 << 20;
 
     public static CallClass of(Request request) {
-        if (request instanceof Command.Append) {
+        if (request instanceof Command.Append || request instanceof KeyedAppends) {
             return APPEND;
         } else if (request instanceof Request.Read read) {
             return read.waitMillis() == 0 ? READ : POLL;
@@ -53,10 +53,8 @@ public enum CallClass {
         if (of(request) == POLL) {
             return 0;
         }
-        long replyBytes = 0;
-        if (request instanceof Command.Append append) {
-            replyBytes = (long) RecordBatch.peekRecordCount(append.batch()) * VERDICT_BYTES;
-        } else if (request instanceof Command.Resolve resolve) {
+        long replyBytes = (long) request.countAppendedRecords() * VERDICT_BYTES;
+        if (request instanceof Command.Resolve resolve) {
             replyBytes = (long) resolve.count() * VERDICT_BYTES;
         } else if (request instanceof Command.GrantEpoch grant && grant.expectedEpoch() == 0) {
             replyBytes = NEW_CLIENT_ID_BYTES;

@@ -19,7 +19,9 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
     /** Precedes the ID of every request. */
     public static final KeyId MIN = new KeyId(KeyTimes.NO_TIME, -1, 0);
 
-    private static final String CLIENT_ID = "key";
+    /** The client ID in the request ID of a key without a time. */
+    public static final String CLIENT_ID = "key";
+
     private static final String TIME_PREFIX = CLIENT_ID + ".";
     private static final Pattern CLIENT_ID_SYNTAX = Pattern.compile("key(\\.[1-9]\\d{12})?");
     private static final long FIRST_EPOCH = 800_000_000_000_000_000L;

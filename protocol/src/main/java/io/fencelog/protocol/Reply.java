@@ -52,6 +52,19 @@ public sealed interface Reply {
         }
     }
 
+    /** The replies to the appends of a {@link KeyedAppends}, in their order. None has parts itself. */
+    record Parts(List<Reply> replies) implements Reply {
+        /** Returns whether a part was read from a stored verdict. */
+        public boolean hasVerdicts() {
+            for (Reply part : replies) {
+                if (part instanceof Verdicts) {
+                    return true;
+                }
+            }
+            return false;
+        }
+    }
+
     /** The client's current epoch, and whether it was granted to the request's nonce. */
     record Epoch(boolean granted, long epoch) implements Reply {}
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link Message.Call} asks of a shard's leader. Any request may be answered with {@link Reply.Failure}. */
 public sealed interface Request
         permits Command,
+                KeyedAppends,
                 BackupRequest,
                 Request.SessionRead,
                 Request.LookUpKey,
@@ -18,7 +19,15 @@ public sealed interface Request
                 Request.TransferLeader,
                 Request.ForceRecovery {
 
-    /** Returns whether this is an append or a Resolve with an idempotency key. */
+    /** Returns how many records this request appends. Accepts an invalid request too. */
+    default int countAppendedRecords() {
+        if (this instanceof KeyedAppends keyed) {
+            return keyed.getAppends().size();
+        }
+        return this instanceof Command.Append append ? RecordBatch.peekRecordCount(append.batch()) : 0;
+    }
+
+    /** Returns whether this appends or resolves with an idempotency key. */
     default boolean settlesKey() {
         return this instanceof Command.Append append
                 ? KeyedBatch.isKeyed(append.batch())

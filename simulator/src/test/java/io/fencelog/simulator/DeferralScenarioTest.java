@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
@@ -68,6 +69,18 @@ class DeferralScenarioTest extends KeyScenario {
         attemptsByKey.forEach(attempts -> assertThat(attempts)
                 .map(this::awaitAnswer)
                 .containsExactlyInAnyOrder(Status.APPLIED, Status.DUPLICATE));
+    }
+
+    @Test
+    void deferredKeysOfABatchAreAppliedForItAndStayReserved() {
+        Request batch = new KeyedAppends(createPayments().stream()
+                .map(payment -> KeyedPayment.draw(simulation.context, payment).createAppend())
+                .toList());
+        CompletableFuture<Reply> first = sendCall(1, batch);
+        simulation.waitUntil("entry-applied", () -> countKeys() > 0);
+        assertThat(countKeys()).isLessThan(RECORD_COUNT);
+        assertThat(awaitAnswers(sendCall(1, batch), RECORD_COUNT)).containsOnly(Status.DUPLICATE);
+        assertThat(awaitAnswers(first, RECORD_COUNT)).containsOnly(Status.APPLIED);
     }
 
     @Test

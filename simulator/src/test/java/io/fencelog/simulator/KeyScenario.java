@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -38,6 +39,14 @@ abstract class KeyScenario extends Scenario {
         return awaitReply(call) instanceof Reply.Failure failure
                 ? failure.code()
                 : RecordVerdict.ofFirstRecord(call.join()).status();
+    }
+
+    /** Returns the {@link #awaitAnswer} of each append of a batch. */
+    final List<Object> awaitAnswers(CompletableFuture<Reply> call, int appendCount) {
+        return KeyedAppends.splitReply(awaitReply(call), appendCount).stream()
+                .map(CompletableFuture::completedFuture)
+                .map(this::awaitAnswer)
+                .toList();
     }
 
     final void assertDuplicates(List<KeyedPayment> payments) {

@@ -10,6 +10,8 @@ enum RareState {
     RECORD_AHEAD_OF_FENCE,
     /** A keyed record reached the log after the end of its sender's session. */
     KEYED_RECORD_BEHIND_FENCE,
+    /** The appends of one call got answers of different kinds. */
+    MIXED_KEYED_BATCH,
     KEYED_APPEND_FENCED,
     DUPLICATE_RECORD_IN_LOG,
     UNKNOWN_OUTCOME,

@@ -5,6 +5,8 @@ import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyedAppends;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
@@ -44,6 +46,9 @@ record RequestGenerator(SimulationContext context) {
         if (type.isSealed()) {
             return generateValue(context.drawElement(findRecordTypes(type).toList()));
         }
+        if (type == KeyedAppends.class) {
+            return generateKeyedAppends();
+        }
         if (context.drawChance(0.7)) {
             KeyedPayment keyed = KeyedPayment.draw(context, createPayment());
             if (type == SessionId.class) {
@@ -64,6 +69,16 @@ record RequestGenerator(SimulationContext context) {
         };
     }
 
+    private KeyedAppends generateKeyedAppends() {
+        return new KeyedAppends(Stream.generate(() -> changeBytes(KeyedPayment.draw(context, createPayment())
+                        .createAppend()
+                        .batch()))
+                .filter(KeyedBatch::isKeyed)
+                .limit(context.random().nextInt(1, 5))
+                .map(Command.Append::new)
+                .toList());
+    }
+
     private Object generateRecord(Class<?> type) throws ReflectiveOperationException {
         Class<?>[] componentTypes = Stream.of(type.getRecordComponents())
                 .map(RecordComponent::getType)
@@ -77,7 +92,7 @@ record RequestGenerator(SimulationContext context) {
     }
 
     private static Stream<Class<?>> findRecordTypes(Class<?> type) {
-        return type.isRecord()
+        return !type.isSealed()
                 ? Stream.of(type)
                 : Stream.of(type.getPermittedSubclasses()).flatMap(RequestGenerator::findRecordTypes);
     }

@@ -5,6 +5,8 @@ import io.fencelog.node.metadata.MetadataMachine;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
@@ -155,6 +157,9 @@ final class SimulatedCluster {
 
     /** Returns the check for the reply to a call that arrives now. */
     Consumer<Reply> createReplyCheck(Message.Call call) {
+        if (call.request() instanceof KeyedAppends batch) {
+            return createBatchReplyCheck(call, batch.getAppends());
+        }
         Consumer<Reply> recorder = reply -> unlinkChecker.recordReply(call.shard(), call.request(), reply);
         if (historyLossPermitted) {
             return recorder;
@@ -162,6 +167,22 @@ final class SimulatedCluster {
         ReplyChecker checker = new ReplyChecker(getLog(call.shard()), call, context.coverage());
         // The log learns of a commit at the end of the loop iteration that replies.
         return recorder.andThen(reply -> context.events().scheduleMicros(0, () -> checker.checkReply(reply)));
+    }
+
+    /** Each append must get an answer that it could have got alone. */
+    private Consumer<Reply> createBatchReplyCheck(Message.Call call, List<Command.Append> appends) {
+        List<Consumer<Reply>> checks = appends.stream()
+                .map(append -> createReplyCheck(new Message.Call(call.callId(), call.shard(), append)))
+                .toList();
+        return reply -> {
+            if (reply instanceof Reply.Parts) {
+                context.coverage().count(RareState.MIXED_KEYED_BATCH);
+            }
+            List<Reply> replies = KeyedAppends.splitReply(reply, appends.size());
+            for (int index = 0; index < checks.size(); index++) {
+                checks.get(index).accept(replies.get(index));
+            }
+        };
     }
 
     /** Returns whether {@code node} runs with the current metadata, may vote in all of its shards, and lacks no record. */

@@ -1,6 +1,7 @@
 package io.fencelog.node.flow;
 
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Request;
 import java.util.function.LongSupplier;
 
@@ -46,8 +47,12 @@ final class LookupGate {
 
     /** Counts a call that leaves its queue if {@code change} is 1, and one that is answered if it is -1. */
     void countCall(QueuedCall call, int change) {
-        if (call.message.request() instanceof Command.Append) {
-            appendCount += change;
+        Request request = call.message.request();
+        if (request instanceof Command.Append || request instanceof KeyedAppends) {
+            appendCount += change
+                    * (request instanceof KeyedAppends keyed
+                            ? keyed.getAppends().size()
+                            : 1);
             appendMillis = clockMillis.getAsLong();
         } else if (isLimited(call)) {
             lookupCount += change;

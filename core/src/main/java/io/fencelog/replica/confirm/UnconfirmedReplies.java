@@ -100,10 +100,15 @@ final class UnconfirmedReplies {
         if (isConfirmed(applier.getResultsHash())) {
             confirmedIndex = applier.getAppliedIndex();
         }
-        boolean hasStoredResults = reply instanceof Reply.Verdicts || reply instanceof Reply.Entries;
+        boolean hasStoredResults = reply instanceof Reply.Verdicts
+                || reply instanceof Reply.Entries
+                || (reply instanceof Reply.Parts parts && parts.hasVerdicts());
         if (hasStoredResults && replica.hasDisputedResults()) {
             callback.accept(createFailure());
-        } else if (!(hasStoredResults || reply instanceof Reply.Applied || reply instanceof Reply.Value)
+        } else if (!(hasStoredResults
+                        || reply instanceof Reply.Applied
+                        || reply instanceof Reply.Parts
+                        || reply instanceof Reply.Value)
                 || !needsConfirmation()
                 || isConfirmedPage(reply)) {
             callback.accept(reply);
@@ -384,6 +389,10 @@ final class UnconfirmedReplies {
     private static long countBytes(Reply reply) {
         if (reply instanceof Reply.Applied applied) {
             return applied.results().length;
+        } else if (reply instanceof Reply.Parts parts) {
+            return parts.replies().stream()
+                    .mapToLong(part -> OBJECT_BYTES + countBytes(part))
+                    .sum();
         } else if (reply instanceof Reply.Verdicts verdicts) {
             return verdicts.verdicts().stream()
                     .mapToLong(verdict -> OBJECT_BYTES + verdict.result().length)

@@ -98,7 +98,11 @@ public final class Admission {
 
     /** Limits the replies that no pause prevents: those to retries, and to reads in progress. Those to new writes have a reserve. */
     public boolean canHoldReply(Reply reply) {
-        long reserveBytes = reply instanceof Reply.Applied ? maxBytes : 0;
+        long reserveBytes = reply instanceof Reply.Applied
+                        || (reply instanceof Reply.Parts parts
+                                && parts.replies().stream().anyMatch(Reply.Applied.class::isInstance))
+                ? maxBytes
+                : 0;
         return heldReplyBytes < maxBytes + 8L * Limits.MAX_PAYLOAD_BYTES + reserveBytes;
     }
 

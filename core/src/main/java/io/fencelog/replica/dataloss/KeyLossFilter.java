@@ -38,6 +38,13 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
     }
 
     @Override
+    public boolean hasLostNothing() {
+        return state.getLostGeneration() == 0
+                && state.getRecoveryStage() == RecoveryStage.OPEN
+                && state.getOrphans().getKeyLosses().isEmpty();
+    }
+
+    @Override
     public Reply.Failure createLostKeyFailure(KeyId id) {
         return new Reply.Failure(
                 ErrorCode.HISTORY_LOST,

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * taken effect. A shard that has lost nothing gets no refusal.
  */
 public interface AbsentKeyPolicy {
+    /** Returns whether every absent key is new, so that no other method needs to be asked. */
+    boolean hasLostNothing();
+
     /** Returns the answer for a key that is stored as lost. */
     Reply.Failure createLostKeyFailure(KeyId id);
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves the appends, Resolves and lookups with an idempotency key, for one term after its term fence.
  *
- * <p>Invariant: from before its lookup until its entry is applied and indexed, a key is reserved by one attempt. An entry
+ * <p>Invariant: from before its lookup until its entry is applied and indexed, a key is reserved by one attempt or batch. An entry
  * commits only after the prefix that its leader had, so no committed log holds a key twice.
  */
 public final class KeyRequests implements LeaderTask {
@@ -45,7 +45,7 @@ public final class KeyRequests implements LeaderTask {
     private final ProposalQueue proposals;
     private final GrowthFilter growth;
     private final AbsentKeyPolicy losses;
-    private final Map<KeyId, Attempt> reservations = new LinkedHashMap<>();
+    private final Map<KeyId, Holder> reservations = new LinkedHashMap<>();
     private Reply.@Nullable Failure stopFailure;
 
     /** An upper bound of the times of the keys of format 2. */
@@ -121,7 +121,28 @@ public final class KeyRequests implements LeaderTask {
     @Override
     public void failAll(Reply.Failure failure) {
         stopFailure = failure;
-        List.copyOf(reservations.values()).forEach(attempt -> attempt.finish(failure));
+        List.copyOf(reservations.values()).forEach(holder -> holder.fail(failure));
+    }
+
+    /** Returns whether {@code holder} has reserved {@code id}, and must release it or pass it to {@link #continueAppend}. */
+    boolean tryReserveKey(KeyId id, Holder holder) {
+        return stopFailure == null && reservations.putIfAbsent(id, holder) == null;
+    }
+
+    void releaseKey(KeyId id, Holder holder) {
+        reservations.remove(id);
+        if (!holder.waiters.isEmpty()) {
+            holder.takeWaiters(id).forEach(Attempt::start);
+        }
+    }
+
+    /** Takes over the reservation under which {@code holder} has found {@code lookup}, and answers {@code append} as {@link #append} does. */
+    void continueAppend(Holder holder, Command.Append append, KeyLookup lookup, Consumer<Reply> callback) {
+        KeySearch search = KeySearch.ofBatch(append.batch(), state.getKeySpellings());
+        Attempt attempt = new Attempt(search, KeyedBatch.normalizeCase(append), null, false, callback);
+        reservations.put(search.id(), attempt);
+        attempt.waiters.addAll(holder.takeWaiters(search.id()));
+        attempt.addMissingDigest(lookup);
     }
 
     /** Every spelling of a key has the same time, so a key with a later time needs no scan for spellings. */
@@ -225,16 +246,28 @@ public final class KeyRequests implements LeaderTask {
         return new RecordVerdict(RecordVerdict.Status.DUPLICATE, settled.offset(), settled.result());
     }
 
+    /** Has reserved one key or several. */
+    abstract static class Holder {
+        /** The attempts that arrived during these reservations. */
+        final List<Attempt> waiters = new ArrayList<>(0);
+
+        /** Releases every key, and answers its request with {@code failure}. It is called once for each key. */
+        abstract void fail(Reply.Failure failure);
+
+        final List<Attempt> takeWaiters(KeyId id) {
+            List<Attempt> taken = new ArrayList<>(0);
+            waiters.removeIf(waiter -> waiter.search.id().equals(id) && taken.add(waiter));
+            return taken;
+        }
+    }
+
     /** One Append or Resolve. */
-    private final class Attempt implements ProposalQueue.Completion {
+    final class Attempt extends Holder implements ProposalQueue.Completion {
         private final KeySearch search;
         private final Command command;
         private final DestinationChecks.@Nullable Refusal destinationRefusal;
         private final boolean isReplay;
         private final Consumer<Reply> callback;
-
-        /** The attempts that arrived during this one's reservation. */
-        private final List<Attempt> waiters = new ArrayList<>(0);
 
         /** The setting {@code acceptedKeyLossMillis} by a linearizable read that began after this attempt's arrival. */
         private OptionalLong acceptedLossMillis = OptionalLong.empty();
@@ -257,7 +290,7 @@ public final class KeyRequests implements LeaderTask {
                 callback.accept(stopFailure);
                 return;
             }
-            Attempt holder = reservations.putIfAbsent(search.id(), this);
+            Holder holder = reservations.putIfAbsent(search.id(), this);
             if (holder == null) {
                 startLookup();
             } else {
@@ -382,6 +415,11 @@ public final class KeyRequests implements LeaderTask {
             refusal = isReplay ? losses.findReplayRefusal(append) : null;
             refusal = refusal == null ? context.admission().findRefusal(replica.getMembership()) : refusal;
             return refusal == null ? growth.findRefusal(append, 1, 0, destinationRefusal) : refusal;
+        }
+
+        @Override
+        void fail(Reply.Failure failure) {
+            finish(failure);
         }
 
         private boolean hasSameSearch(Attempt other) {

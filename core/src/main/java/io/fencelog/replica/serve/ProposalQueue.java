@@ -8,6 +8,7 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.Generation;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
@@ -79,11 +80,16 @@ public final class ProposalQueue implements ApplyListener {
 
         /** Receives the reply of the command, or null if its verdicts have to be looked up. */
         void complete(@Nullable Reply reply);
+
+        /** Receives the reply of one command of a proposal that has several. */
+        default void completeCommand(int commandIndex, @Nullable Reply reply) {
+            complete(reply);
+        }
     }
 
-    /** {@code bytes} is the heap that the command is expected to need: for its body or, if they are larger, its results. */
+    /** {@code bytes} is the heap that the commands are expected to need: for their bodies or, if they are larger, their results. */
     private record Proposal(
-            EncodedCommand command,
+            List<EncodedCommand> commands,
             int recordCount,
             int bytes,
             long arrivalNanos,
@@ -140,13 +146,29 @@ public final class ProposalQueue implements ApplyListener {
                 : 0;
         int bytes = Math.max(
                 encoded.body().length, recordCount == 0 ? MIN_CONTROL_BYTES : recordCount * resultBytesPerRecord);
-        Proposal proposal = new Proposal(
-                encoded,
-                recordCount,
+        addProposal(List.of(encoded), recordCount, bytes, context.metrics().startTimer(command), completion);
+    }
+
+    /** Queues admitted keyed {@code appends} for one entry. {@code completion} receives the reply of each. */
+    void addAppends(List<Command.Append> appends, Completion completion) {
+        List<EncodedCommand> commands = new ArrayList<>(appends.size());
+        int bytes = 0;
+        for (Command.Append append : appends) {
+            commands.add(new EncodedCommand(CommandType.APPEND, append.batch()));
+            bytes += Math.max(append.batch().length, resultBytesPerRecord);
+        }
+        addProposal(
+                commands,
+                appends.size(),
                 bytes,
-                context.time().getMonotonicNanos(),
-                context.metrics().startTimer(command),
+                context.metrics().startTimer(KeyedAppends.createRequest(appends)),
                 completion);
+    }
+
+    private void addProposal(
+            List<EncodedCommand> commands, int recordCount, int bytes, StageTimer timer, Completion completion) {
+        Proposal proposal =
+                new Proposal(commands, recordCount, bytes, context.time().getMonotonicNanos(), timer, completion);
         context.admission().addUncommittedBytes(proposal.bytes());
         queued.add(proposal);
         queuedBytes += proposal.bytes();
@@ -233,7 +255,7 @@ public final class ProposalQueue implements ApplyListener {
             Proposal proposal = queued.remove();
             recordCount += proposal.recordCount();
             bytes += proposal.bytes();
-            commands.add(proposal.command());
+            proposal.commands().forEach(commands::add);
             proposal.timer().endStage(StageTimer.Stage.PROPOSAL);
             proposed.add(proposal);
         }
@@ -271,20 +293,25 @@ public final class ProposalQueue implements ApplyListener {
                 .recordCommitLatency(
                         context.time().getMonotonicNanos() - proposed.element().arrivalNanos());
         int resultIndex = 0;
-        for (Reply reply : replies) {
+        for (int replyIndex = 0; replyIndex < replies.size(); ) {
             Proposal proposal = proposed.remove();
             proposal.timer().endStage(StageTimer.Stage.REPLICATION);
-            resultIndex = reply instanceof Reply.Applied applied
-                    ? resultIndex + applied.results().length
-                    : reportAppliedRecords(proposal, entry.results(), resultIndex);
-            finish(proposal, reply);
+            context.admission().addUncommittedBytes(-proposal.bytes());
+            for (int commandIndex = 0; commandIndex < proposal.commands().size(); commandIndex++) {
+                Reply reply = replies.get(replyIndex++);
+                resultIndex = reply instanceof Reply.Applied applied
+                        ? resultIndex + applied.results().length
+                        : reportAppliedRecords(proposal, entry.results(), resultIndex);
+                finishCommand(proposal, commandIndex, reply);
+            }
         }
     }
 
-    /** Returns the index after the results of {@code proposal}, which start at {@code firstResultIndex}. */
+    /** Returns the index after the results of one command of {@code proposal}, which start at {@code firstResultIndex}. */
     private static int reportAppliedRecords(Proposal proposal, byte[] results, int firstResultIndex) {
         int resultIndex = firstResultIndex;
-        for (int recordIndex = 0; recordIndex < proposal.recordCount(); recordIndex++) {
+        int recordCount = proposal.recordCount() / proposal.commands().size();
+        for (int recordIndex = 0; recordIndex < recordCount; recordIndex++) {
             if (!Results.isSkipped(results, resultIndex)) {
                 proposal.completion().onRecordApplied(recordIndex);
             }
@@ -299,7 +326,11 @@ public final class ProposalQueue implements ApplyListener {
         queued.clear();
         queuedBytes = 0;
         while (!proposed.isEmpty()) {
-            finish(proposed.remove(), failure);
+            Proposal proposal = proposed.remove();
+            context.admission().addUncommittedBytes(-proposal.bytes());
+            for (int commandIndex = 0; commandIndex < proposal.commands().size(); commandIndex++) {
+                finishCommand(proposal, commandIndex, failure);
+            }
         }
     }
 
@@ -324,16 +355,20 @@ public final class ProposalQueue implements ApplyListener {
                         || messageCommands.getLength() > MAX_WAITING_MESSAGE_BYTES);
     }
 
-    private void finish(Proposal proposal, @Nullable Reply reply) {
-        context.admission().addUncommittedBytes(-proposal.bytes());
+    private void finishCommand(Proposal proposal, int commandIndex, @Nullable Reply reply) {
+        Completion completion = proposal.completion();
         Command deferred = ShardState.DEFERRED.equals(reply)
-                ? new Command.Append(proposal.command().body())
+                ? new Command.Append(proposal.commands().get(commandIndex).body())
                 : null;
         // DISK_FULL would tell the client that this attempt has committed nothing.
         if (deferred != null && findDiskRefusal(deferred) == null) {
-            addAttempt(deferred, proposal.completion());
+            addAttempt(
+                    deferred,
+                    proposal.commands().size() == 1
+                            ? completion
+                            : laterReply -> completion.completeCommand(commandIndex, laterReply));
         } else {
-            proposal.completion().complete(reply);
+            completion.completeCommand(commandIndex, reply);
         }
     }
 

@@ -10,6 +10,7 @@ import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
@@ -89,14 +90,25 @@ public final class RequestValidator {
 
     /** Throws {@link IllegalArgumentException} unless a {@link Request.Replay} may hold {@code request}. */
     public static void checkReplayable(Request request) {
-        if (!request.settlesKey()) {
-            throw new IllegalArgumentException("a replay needs an append or a Resolve with an idempotency key");
+        if (!request.settlesKey() || request instanceof KeyedAppends) {
+            throw new IllegalArgumentException("a replay needs one append or Resolve with an idempotency key");
         }
+    }
+
+    /** Returns whether the record key of a keyed {@code append} with valid fields belongs to this shard. */
+    boolean hasOwnRecordKey(Command.Append append) {
+        batch.wrap(append.batch(), 0).next();
+        return getRecordShard() == shard;
+    }
+
+    private int getRecordShard() {
+        return Sharding.getShard(batch.getArray(), batch.getKeyIndex(), batch.getKeyLength(), shardCount);
     }
 
     private boolean isAccepted(Request request) {
         if (!(request instanceof Command command)) {
-            return shard != ClusterMetadata.METADATA_SHARD || !(request instanceof Request.MessageRequest);
+            return shard != ClusterMetadata.METADATA_SHARD
+                    || !(request instanceof Request.MessageRequest || request instanceof KeyedAppends);
         }
         return command.getType().getSender() != CommandType.Sender.LEADER
                 && (shard == ClusterMetadata.METADATA_SHARD) == (request instanceof Command.Administer);
@@ -108,7 +120,7 @@ public final class RequestValidator {
             checkClientEpoch(batch.getEpoch());
         }
         while (batch.next()) {
-            int keyShard = Sharding.getShard(bytes, batch.getKeyIndex(), batch.getKeyLength(), shardCount);
+            int keyShard = getRecordShard();
             if (keyShard != shard) {
                 throw new IllegalArgumentException("the key of sequence=" + batch.getSequence() + " belongs to shard="
                         + keyShard + ", but the request names shard=" + shard);

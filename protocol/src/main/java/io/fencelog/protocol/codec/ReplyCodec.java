@@ -4,7 +4,9 @@ import static io.fencelog.protocol.codec.MessageInput.checkBlockLength;
 import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
 
+import io.fencelog.api.Limits;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -17,6 +19,8 @@ import io.fencelog.protocol.codec.sbe.EntriesEncoder;
 import io.fencelog.protocol.codec.sbe.EpochDecoder;
 import io.fencelog.protocol.codec.sbe.EpochEncoder;
 import io.fencelog.protocol.codec.sbe.FailureDecoder;
+import io.fencelog.protocol.codec.sbe.PartsDecoder;
+import io.fencelog.protocol.codec.sbe.PartsEncoder;
 import io.fencelog.protocol.codec.sbe.ShardInfoDecoder;
 import io.fencelog.protocol.codec.sbe.ShardInfoEncoder;
 import io.fencelog.protocol.codec.sbe.ValueDecoder;
@@ -35,6 +39,7 @@ final class ReplyCodec {
     private static final LogEntry.Kind[] ENTRY_KINDS = LogEntry.Kind.values();
 
     private final AppliedEncoder appliedEncoder = new AppliedEncoder();
+    private final PartsEncoder partsEncoder = new PartsEncoder();
     private final ValueEncoder valueEncoder = new ValueEncoder();
     private final DoneEncoder doneEncoder = new DoneEncoder();
     private final FailureCodec failures = new FailureCodec();
@@ -43,6 +48,7 @@ final class ReplyCodec {
     private final EntriesEncoder entriesEncoder = new EntriesEncoder();
     private final ShardInfoEncoder shardInfoEncoder = new ShardInfoEncoder();
     private final AppliedDecoder appliedDecoder = new AppliedDecoder();
+    private final PartsDecoder partsDecoder = new PartsDecoder();
     private final ValueDecoder valueDecoder = new ValueDecoder();
     private final DoneDecoder doneDecoder = new DoneDecoder();
     private final EpochDecoder epochDecoder = new EpochDecoder();
@@ -61,6 +67,9 @@ final class ReplyCodec {
             output.begin(doneEncoder);
         } else if (reply instanceof Reply.Failure failure) {
             failures.encode(failure, output);
+        } else if (reply instanceof Reply.Parts parts) {
+            output.begin(partsEncoder).replyCount(parts.replies().size());
+            parts.replies().forEach(part -> encode(part, output));
         } else if (reply instanceof Reply.Epoch epoch) {
             output.begin(epochEncoder).granted(toFlag(epoch.granted())).epoch(epoch.epoch());
         } else if (reply instanceof Reply.Verdicts verdicts) {
@@ -93,11 +102,25 @@ final class ReplyCodec {
                 EpochDecoder fields = input.begin(epochDecoder);
                 yield new Reply.Epoch(fields.granted() != 0, fields.epoch());
             }
+            case PartsDecoder.TEMPLATE_ID -> decodeParts(input);
             case VerdictsDecoder.TEMPLATE_ID -> decodeVerdicts(input);
             case EntriesDecoder.TEMPLATE_ID -> decodeEntries(input);
             case ShardInfoDecoder.TEMPLATE_ID -> decodeShardInfo(input);
             default -> throw input.createUnknownTemplateError("Reply");
         };
+    }
+
+    private Reply decodeParts(MessageInput input) {
+        int replyCount = input.begin(partsDecoder).replyCount();
+        Limits.checkRange("replyCount", replyCount, 1, KeyedAppends.MAX_APPENDS);
+        List<Reply> replies = new ArrayList<>(replyCount);
+        while (replies.size() < replyCount) {
+            if (input.peekTemplateId() == PartsDecoder.TEMPLATE_ID) {
+                throw input.createUnknownTemplateError("part of a reply");
+            }
+            replies.add(decode(input));
+        }
+        return new Reply.Parts(replies);
     }
 
     private void encodeVerdicts(Reply.Verdicts reply, MessageOutput output) {

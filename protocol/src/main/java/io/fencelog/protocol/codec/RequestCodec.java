@@ -1,11 +1,13 @@
 package io.fencelog.protocol.codec;
 
+import io.fencelog.api.Limits;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.codec.sbe.AdministerDecoder;
@@ -42,6 +44,8 @@ import io.fencelog.protocol.codec.sbe.GrantEpochDecoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochEncoder;
 import io.fencelog.protocol.codec.sbe.KeyTimeDecoder;
 import io.fencelog.protocol.codec.sbe.KeyTimeEncoder;
+import io.fencelog.protocol.codec.sbe.KeyedAppendsDecoder;
+import io.fencelog.protocol.codec.sbe.KeyedAppendsEncoder;
 import io.fencelog.protocol.codec.sbe.LookUpKeyDecoder;
 import io.fencelog.protocol.codec.sbe.LookUpKeyEncoder;
 import io.fencelog.protocol.codec.sbe.OpenDecoder;
@@ -66,6 +70,8 @@ import io.fencelog.protocol.codec.sbe.TransferLeaderDecoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderEncoder;
 import io.fencelog.protocol.codec.sbe.TrimDecoder;
 import io.fencelog.protocol.codec.sbe.TrimEncoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +80,7 @@ final class RequestCodec {
     private static final IdempotencyKey NO_KEY = new IdempotencyKey(new byte[0], "");
 
     private final AppendEncoder appendEncoder = new AppendEncoder();
+    private final KeyedAppendsEncoder keyedAppendsEncoder = new KeyedAppendsEncoder();
     private final QueryEncoder queryEncoder = new QueryEncoder();
     private final KeyTimeEncoder keyTimeEncoder = new KeyTimeEncoder();
     private final ResolveEncoder resolveEncoder = new ResolveEncoder();
@@ -102,6 +109,7 @@ final class RequestCodec {
     private final ReplayEncoder replayEncoder = new ReplayEncoder();
     private final EncodedBackupRequestEncoder backupEncoder = new EncodedBackupRequestEncoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
+    private final KeyedAppendsDecoder keyedAppendsDecoder = new KeyedAppendsDecoder();
     private final QueryDecoder queryDecoder = new QueryDecoder();
     private final KeyTimeDecoder keyTimeDecoder = new KeyTimeDecoder();
     private final ResolveDecoder resolveDecoder = new ResolveDecoder();
@@ -138,7 +146,12 @@ final class RequestCodec {
             output.begin(sessionReadEncoder).epoch(reader.epoch()).clientId(reader.clientId());
         }
         if (request instanceof Command.Append append) {
-            output.begin(appendEncoder).putBatch(append.batch(), 0, append.batch().length);
+            encodeAppend(append, output);
+        } else if (request instanceof KeyedAppends keyed) {
+            output.begin(keyedAppendsEncoder).appendCount(keyed.getAppends().size());
+            for (Command.Append append : keyed.getAppends()) {
+                encodeAppend(append, output);
+            }
         } else if (request instanceof Request.Query query) {
             output.begin(queryEncoder).putQuery(query.query(), 0, query.query().length);
         } else if (request instanceof Command.Resolve resolve) {
@@ -249,10 +262,8 @@ final class RequestCodec {
 
     Request decode(MessageInput input) {
         return switch (input.peekTemplateId()) {
-            case AppendDecoder.TEMPLATE_ID -> {
-                input.begin(appendDecoder);
-                yield new Command.Append(input.readBytes());
-            }
+            case AppendDecoder.TEMPLATE_ID -> decodeAppend(input);
+            case KeyedAppendsDecoder.TEMPLATE_ID -> decodeKeyedAppends(input);
             case QueryDecoder.TEMPLATE_ID -> {
                 input.begin(queryDecoder);
                 yield new Request.Query(input.readBytes());
@@ -417,5 +428,27 @@ final class RequestCodec {
     private static @Nullable IdempotencyKey readKey(MessageInput input, boolean hasKey, long createdAtMillis) {
         IdempotencyKey key = new IdempotencyKey(input.readBytes(), input.readText(), createdAtMillis);
         return hasKey ? key : null;
+    }
+
+    private void encodeAppend(Command.Append append, MessageOutput output) {
+        output.begin(appendEncoder).putBatch(append.batch(), 0, append.batch().length);
+    }
+
+    private Command.Append decodeAppend(MessageInput input) {
+        input.begin(appendDecoder);
+        return new Command.Append(input.readBytes());
+    }
+
+    private Request decodeKeyedAppends(MessageInput input) {
+        int appendCount = input.begin(keyedAppendsDecoder).appendCount();
+        Limits.checkRange("appendCount", appendCount, 1, KeyedAppends.MAX_APPENDS);
+        List<Command.Append> appends = new ArrayList<>(appendCount);
+        while (appends.size() < appendCount) {
+            appends.add(decodeAppend(input));
+        }
+        KeyedAppends request = new KeyedAppends(appends);
+        // The event loop then finds the result.
+        request.findValidIds();
+        return request;
     }
 }

@@ -4,6 +4,9 @@ import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.EntrySlice;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedAppends;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.RaftMessage;
@@ -32,7 +35,7 @@ final class MessageGenerator {
 
     /** Returns the record classes that implement the sealed {@code type}, ordered by name. */
     static List<Class<?>> findRecordTypes(Class<?> type) {
-        if (type.isRecord()) {
+        if (!type.isSealed()) {
             return List.of(type);
         }
         return Stream.of(type.getPermittedSubclasses())
@@ -120,6 +123,19 @@ final class MessageGenerator {
         }
         if (type == Request.Replay.class) {
             return new Request.Replay((Request) generateValue(Command.class));
+        }
+        if (type == KeyedAppends.class) {
+            KeyedAppends request = new KeyedAppends(Stream.generate(this::generateBytes)
+                    .limit(random.nextInt(1, 4))
+                    .map(payload -> KeyedBatch.createAppend(KeyId.of(payload, "key"), payload, payload, "key"))
+                    .toList());
+            request.findValidIds();
+            return request;
+        }
+        if (type == Reply.Parts.class) {
+            return new Reply.Parts(Stream.of(Reply.Applied.class, Reply.Verdicts.class, Reply.Failure.class)
+                    .map(part -> (Reply) generateValue(part))
+                    .toList());
         }
         if (type == Chunk.class) {
             ChunkRequest next = (ChunkRequest) generateValue(ChunkRequest.class);

@@ -1,7 +1,6 @@
 package io.fencelog.server.metrics;
 
 import io.fencelog.protocol.AppendSampling;
-import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.core.StageTimer;
 import io.fencelog.server.net.LoopTimes;
@@ -44,8 +43,9 @@ final class TimeBreakdownCollector implements MultiCollector {
     }
 
     StageTimer startTimer(Request request) {
-        RecordBatch batch = AppendSampling.findSampledBatch(request);
-        return batch == null ? StageTimer.NONE : new SampleTimer(batch.getRecordCount());
+        return AppendSampling.listSampledAppends(request).isEmpty()
+                ? StageTimer.NONE
+                : new SampleTimer(request.countAppendedRecords());
     }
 
     @Override

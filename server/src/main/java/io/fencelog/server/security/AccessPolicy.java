@@ -6,6 +6,8 @@ import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
@@ -61,7 +63,10 @@ public final class AccessPolicy {
      * @throws IllegalArgumentException if the request is malformed
      */
     public static @Nullable String describeAdministrativeAction(Caller caller, Request request) {
-        if (request instanceof Command.Append || request instanceof Command.Resolve || isRead(request)) {
+        if (request instanceof Command.Append
+                || request instanceof KeyedAppends
+                || request instanceof Command.Resolve
+                || isRead(request)) {
             return null;
         }
         if (request instanceof BackupRequest) {
@@ -134,6 +139,8 @@ public final class AccessPolicy {
     private static @Nullable String findOwnedName(Request request) {
         if (request instanceof Command.Append append) {
             return RecordBatch.wrapCheckedHeader(append.batch()).decodeSession().clientId();
+        } else if (request instanceof KeyedAppends) {
+            return KeyId.CLIENT_ID;
         } else if (request instanceof Command.Resolve resolve) {
             return resolve.session().clientId();
         } else if (request instanceof Command.GrantEpoch grant) {

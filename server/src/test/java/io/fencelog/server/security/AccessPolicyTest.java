@@ -1,12 +1,14 @@
 package io.fencelog.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.RequestId;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Request;
@@ -55,6 +57,20 @@ class AccessPolicyTest {
                         new Request.Describe(),
                         new Request.CheckSession(new SessionId("engine", 1))))
                 .allMatch(request -> isAllowed(role, request));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"READER, false", "CONSUMER, false", "CLIENT, true", "ADMIN, true"})
+    void letsEveryWriterSendKeyedAppendsButNoSessionsAppendAmongThem(CallerRole role, boolean allowed) {
+        byte[] key = {1};
+        Command.Append keyed = KeyedBatch.createAppend(KeyId.of(key, "deposit-1"), key, key, "deposit-1");
+        assertThat(isAllowed(role, new KeyedAppends(List.of(keyed, keyed)))).isEqualTo(allowed);
+
+        Command.Append foreign =
+                new Command.Append(RecordBatch.encode(new SessionId("other", 1), 1, List.of(new TestRecord(key, key))));
+        assertThatIllegalArgumentException()
+                .isThrownBy(() -> new KeyedAppends(List.of(keyed, foreign)))
+                .withMessageContaining("index=1 has no idempotency key");
     }
 
     @Test
