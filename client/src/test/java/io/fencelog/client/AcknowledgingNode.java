@@ -3,6 +3,7 @@ package io.fencelog.client;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RecordBatch;
@@ -91,6 +92,10 @@ final class AcknowledgingNode implements AutoCloseable {
         if (request instanceof Command.Append append) {
             RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
             return new Reply.Applied(batch.getFirstSequence() - 1, new byte[Short.BYTES * batch.getRecordCount()]);
+        }
+        if (request instanceof KeyedAppends batch) {
+            return new Reply.Applied(
+                    0, new byte[Short.BYTES * batch.getAppends().size()]);
         }
         if (request instanceof Request.GetEpoch) {
             return new Reply.Epoch(false, 0);

@@ -87,6 +87,8 @@ final class KeyedCaller {
         if (request instanceof Command.Append append && !senders.isEmpty() && context.drawChance(0.6)) {
             context.drawElement(senders)
                     .sendKeyedAppend(shard, append, context.events().getNowMillis(), callback);
+        } else if (request instanceof Command.Append) {
+            drawEngine().sendKeyedAppend(shard, request, context.events().getNowMillis(), callback);
         } else {
             drawEngine().call(shard, request, callback);
         }

@@ -35,7 +35,7 @@ public final class ClientCore {
     private final Router router;
     private final ClientContext context;
     private final ResolveBatcher resolves;
-    private final CallGroup keyedAppends;
+    private final KeyedAppendGroup keyedAppends;
     private final Map<SessionId, ClientEpoch> epochs = new LinkedHashMap<>();
 
     /** {@code random} draws the nonces of epoch grants, so two processes must not share its sequence. */
@@ -44,7 +44,7 @@ public final class ClientCore {
         router = new Router(options, network, scheduler, random);
         context = new ClientContext(options, scheduler, router, random);
         resolves = new ResolveBatcher(context);
-        keyedAppends = new CallGroup(context);
+        keyedAppends = new KeyedAppendGroup(context, reply -> {});
     }
 
     /** Returns the newest metadata, or null before the first {@link #onTopology}. */
@@ -114,12 +114,16 @@ public final class ClientCore {
 
     /** The deadline counts from {@code startMillis}, when another thread submitted the call. */
     public void call(int shard, Request request, long startMillis, Consumer<Reply> callback) {
+        if (request.settlesKey()) {
+            // A Resolve that overtook the append of its key would make it never.
+            router.getRoute(shard).getKeyedBatcher(context).startOpenCall();
+        }
         context.startCall(shard, request, startMillis, callback);
     }
 
-    /** Like {@link #call(int, Request, long, Consumer)}, and {@link #closeClients} waits for the reply. */
+    /** Like {@link #call(int, Request, long, Consumer)}, but shares a call with other appends, and {@link #closeClients} waits for the reply. */
     public void sendKeyedAppend(int shard, Request append, long startMillis, Consumer<Reply> callback) {
-        keyedAppends.startCall(shard, append, startMillis, callback);
+        keyedAppends.sendAppend(shard, append, startMillis, callback);
     }
 
     /** Settles a request of any client. */

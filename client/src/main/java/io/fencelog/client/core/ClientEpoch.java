@@ -26,7 +26,7 @@ public final class ClientEpoch {
     private final ClientContext context;
     private final SessionId sessionId;
     private final AtomicLongArray lastSequences;
-    private final CallGroup keyedAppends;
+    private final KeyedAppendGroup keyedAppends;
 
     /** By shard: the last settled sequence of a session that has no writer. */
     private final long[] settledSequences;
@@ -49,7 +49,7 @@ public final class ClientEpoch {
         this.context = context;
         this.sessionId = sessionId;
         lastSequences = new AtomicLongArray(shardCount);
-        keyedAppends = new CallGroup(context);
+        keyedAppends = new KeyedAppendGroup(context, this::detectFence);
         settledSequences = new long[shardCount];
         writers = new SessionWriter[shardCount];
     }
@@ -92,7 +92,7 @@ public final class ClientEpoch {
         if (fenced && historyLoss == null) {
             callback.accept(createFencedFailure());
         } else if (isWritable()) {
-            keyedAppends.startCall(shard, KeyedBatch.addSender(append, sessionId), startMillis, detectFence(callback));
+            keyedAppends.sendAppend(shard, KeyedBatch.addSender(append, sessionId), startMillis, callback);
         } else {
             callback.accept(RetriedCall.CLOSED);
         }
@@ -157,7 +157,7 @@ public final class ClientEpoch {
         if (state != State.STOPPED) {
             state = State.STOPPED;
             cancelLifecycleCalls();
-            keyedAppends.cancelCalls();
+            keyedAppends.cancelAppends();
             forEachWriter(writer -> {
                 writer.getOutcomes().reportAbandoned();
                 writer.schedule();
@@ -254,19 +254,19 @@ public final class ClientEpoch {
 
     private void startRead(int shard, Request request, long startMillis, Consumer<Reply> callback) {
         Request scoped = request instanceof Request.SessionRead read ? read.withSession(sessionId) : request;
-        context.startCall(shard, scoped, startMillis, detectFence(callback));
+        context.startCall(shard, scoped, startMillis, reply -> {
+            detectFence(reply);
+            callback.accept(reply);
+        });
     }
 
     /** A client that sends no request in its sessions learns from other replies that it is fenced. */
-    private Consumer<Reply> detectFence(Consumer<Reply> callback) {
-        return reply -> {
-            if (reply instanceof Reply.Failure failure
-                    && (failure.code() == ErrorCode.FENCED
-                            || failure.details() instanceof FailureDetails.SessionInLostHistory)) {
-                onFenced();
-            }
-            callback.accept(reply);
-        };
+    private void detectFence(Reply reply) {
+        if (reply instanceof Reply.Failure failure
+                && (failure.code() == ErrorCode.FENCED
+                        || failure.details() instanceof FailureDetails.SessionInLostHistory)) {
+            onFenced();
+        }
     }
 
     private boolean isWritable() {

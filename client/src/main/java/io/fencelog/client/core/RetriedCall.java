@@ -4,8 +4,11 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.FailureDetails;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import java.util.Collections;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ final class RetriedCall extends RoutedTask {
     private SendQueue queue;
     private boolean retriesSelectiveRefusals = true;
     private @Nullable Attempt liveAttempt;
+    private @Nullable Attempt answeredAttempt;
     private int attemptCount;
 
     /** The other attempts may be in a log. */
@@ -51,6 +55,24 @@ final class RetriedCall extends RoutedTask {
         retriesSelectiveRefusals = false;
     }
 
+    /**
+     * Starts a call for some appends of this one, which has ended. It has the same deadline, and counts the attempts so far as its own.
+     *
+     * @param failure what those appends got in the reply that ended this call, or null if it was cancelled
+     */
+    RetriedCall startRemainder(Request appends, Reply.@Nullable Failure failure, Consumer<Reply> remainderCallback) {
+        RetriedCall remainder =
+                new RetriedCall(context, route.shard, appends, startMillis, deadlineMillis, remainderCallback);
+        remainder.attemptCount = attemptCount;
+        remainder.diskRefusalCount = diskRefusalCount;
+        if (failure != null) {
+            remainder.diskRefusalCount += failure.code() == ErrorCode.DISK_FULL ? 1 : 0;
+            remainder.retryAfter(Objects.requireNonNull(answeredAttempt), failure);
+        }
+        remainder.schedule();
+        return remainder;
+    }
+
     void cancel() {
         finish(CLOSED);
     }
@@ -69,7 +91,7 @@ final class RetriedCall extends RoutedTask {
         if (link != null) {
             attemptCount++;
             liveAttempt = new CallAttempt(link, nowMillis);
-            context.router().send(request, liveAttempt, isAppend() ? 1 : 0);
+            context.router().send(request, liveAttempt, isAppend() ? Math.max(1, request.countAppendedRecords()) : 0);
         }
         if (!isAwaitingFirstAttempt() && awaitTime(deadlineMillis, nowMillis)) {
             failAtDeadline(nowMillis);
@@ -105,7 +127,7 @@ final class RetriedCall extends RoutedTask {
     }
 
     /** {@code FENCED} says that no attempt has committed, which the shard cannot know of an attempt before its loss of history. */
-    private Reply qualifyFence(Reply reply) {
+    Reply qualifyFence(Reply reply) {
         return reply instanceof Reply.Failure failure
                         && failure.details() instanceof FailureDetails.SessionInLostHistory
                         && attemptCount - diskRefusalCount > 1
@@ -124,6 +146,14 @@ final class RetriedCall extends RoutedTask {
             context.scheduler().setTimer(this, NO_TIMER);
             callback.accept(reply);
         }
+    }
+
+    private void retryAfter(Attempt attempt, Reply.Failure failure) {
+        if (Replies.isSelectiveRefusal(failure)) {
+            queue = queue.getRefusedCallQueue();
+        }
+        retireAttempt();
+        recordFailure(attempt, failure);
     }
 
     private void retireAttempt() {
@@ -145,8 +175,14 @@ final class RetriedCall extends RoutedTask {
 
         @Override
         void handleReply(Reply reply) {
+            answeredAttempt = this;
             if (!(reply instanceof Reply.Failure failure && failure.code().isRetriable())) {
                 finish(qualifyFence(reply));
+                return;
+            }
+            if (request instanceof KeyedAppends && isLive() && hasTimedOut()) {
+                // One slow append must not withhold the verdicts of the others in every attempt.
+                finish(new Reply.Parts(Collections.nCopies(recordCount, failure)));
                 return;
             }
             if (failure.code() == ErrorCode.DISK_FULL) {
@@ -155,15 +191,17 @@ final class RetriedCall extends RoutedTask {
             if (!isLive()) {
                 return;
             }
-            if (Replies.isSelectiveRefusal(failure)) {
-                if (!retriesSelectiveRefusals) {
-                    finish(failure);
-                    return;
-                }
-                RetriedCall.this.queue = queue.getRefusedCallQueue();
+            if (Replies.isSelectiveRefusal(failure) && !retriesSelectiveRefusals) {
+                finish(failure);
+            } else {
+                retryAfter(this, failure);
             }
-            retireAttempt();
-            recordFailure(this, failure);
+        }
+
+        /** A node that forwards a call gives it up after three quarters of the default request timeout. */
+        private boolean hasTimedOut() {
+            return 4 * (context.getNowMillis() - sentMillis)
+                    >= 3 * context.options().requestTimeoutMillis();
         }
 
         @Override

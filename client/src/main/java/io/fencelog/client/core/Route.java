@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** One shard's last known leader and its send queues. */
 final class Route {
@@ -30,6 +31,7 @@ final class Route {
     private final Map<Integer, SendQueue> messageQueues = new TreeMap<>();
 
     private final Scheduler scheduler;
+    private @Nullable KeyedBatcher keyedBatcher;
 
     Route(Scheduler scheduler, int shard, ShardBacklog backlog) {
         this.scheduler = scheduler;
@@ -42,6 +44,13 @@ final class Route {
             replayQueues.put(callClass, new SendQueue(scheduler, this, callClass, 1));
         }
         resolves = new SendQueue(scheduler, this, CallClass.FENCE, 2);
+    }
+
+    KeyedBatcher getKeyedBatcher(ClientContext context) {
+        if (keyedBatcher == null) {
+            keyedBatcher = new KeyedBatcher(context, shard);
+        }
+        return keyedBatcher;
     }
 
     SendQueue getQueue(CallClass callClass) {

@@ -49,6 +49,7 @@ class EpochEndTest {
     @Test
     void keyedAppendsNameTheirSessionAndKeepTheirVerdicts() {
         sendKeyedAppend("payment-1");
+        cluster.core.flush();
         sendKeyedAppend("payment-2");
         List<ScriptedCluster.SentCall> pending = cluster.takeCalls();
         assertThat(pending)

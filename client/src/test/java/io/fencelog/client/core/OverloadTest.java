@@ -145,7 +145,9 @@ class OverloadTest {
 
     /** Grants a window that holds the records of about {@code tickCount} ticks. */
     private void grantWindow(int tickCount) {
-        int recordBytes = usesKeys ? CallClass.getCost(KEYED_APPEND) + 16 : 100;
+        int recordBytes = usesKeys
+                ? CallClass.getCost(KEYED_APPEND) - CallClass.CALL_BYTES + 16 + CallClass.CALL_BYTES / CAPACITY
+                : 100;
         cluster.grantWindow(1, CallClass.APPEND, tickCount * CAPACITY * recordBytes);
     }
 
@@ -167,7 +169,7 @@ class OverloadTest {
                 && !arrivals.isEmpty()
                 && arrivals.element().dueMillis() <= cluster.getMonotonicMillis()) {
             SentCall call = arrivals.remove().call();
-            unusedCapacity -= call.getBatch().getRecordCount();
+            unusedCapacity -= call.request().countAppendedRecords();
             responder.accept(call);
         }
     }

@@ -139,10 +139,13 @@ final class ScriptedCluster implements ClientNetwork, TimeSource {
         reply(call, new Reply.Failure(code, "scripted"));
     }
 
-    /** Applies each record at the offset before its sequence, with an empty result. */
+    /** Applies each record of a session at the offset before its sequence, with an empty result. */
     void apply(SentCall call) {
-        RecordBatch batch = call.getBatch();
-        reply(call, new Reply.Applied(batch.getFirstSequence() - 1, new byte[Short.BYTES * batch.getRecordCount()]));
+        long firstOffset = call.request().settlesKey() ? 0 : call.getBatch().getFirstSequence() - 1;
+        reply(
+                call,
+                new Reply.Applied(
+                        firstOffset, new byte[Short.BYTES * call.request().countAppendedRecords()]));
     }
 
     void replyVerdicts(SentCall call, RecordVerdict.Status... statuses) {
