@@ -35,7 +35,7 @@ public final class KeyedAppendBatches {
     private final AbsentKeyPolicy losses;
     private final BiConsumer<Command.Append, Consumer<Reply>> singleAppender;
     private int prerequisiteCount;
-    private final ObjIntConsumer<IdempotencyKey> prerequisiteCounter = (key, recordIndex) -> prerequisiteCount++;
+    private final ObjIntConsumer<IdempotencyKey> prerequisiteCounter = this::countPrerequisite;
 
     /** {@code singleAppender} validates and serves one append with every check. */
     public KeyedAppendBatches(
@@ -71,6 +71,10 @@ public final class KeyedAppendBatches {
     private boolean hasNoPrerequisite(Command.Append append) {
         prerequisiteCount = 0;
         return state.findPrerequisiteKeys(append.batch(), prerequisiteCounter) == null && prerequisiteCount == 0;
+    }
+
+    private void countPrerequisite(IdempotencyKey key, int recordIndex) {
+        prerequisiteCount++;
     }
 
     private final class Batch extends KeyRequests.Holder implements ProposalQueue.Completion {
