@@ -99,7 +99,8 @@ class DivergenceScenarioTest extends Scenario {
     @ValueSource(booleans = {false, true})
     void snapshotOfACorruptTableHaltsItsReplicaAndIsNotStored(boolean forBackup) {
         long snapshotIndex = getReplica(1).getSnapshots().getLatest().index();
-        DivergentMachine.flipBalanceBit(getReplica(1), LedgerModel.findAccounts(SHARD, 1)[0], 40);
+        // No payment changes this balance, so no link shows it.
+        DivergentMachine.flipBalanceBit(getReplica(1), LedgerModel.findAccounts(SHARD, 1)[1], 40);
         commitPayments(1);
 
         if (forBackup) {
@@ -112,6 +113,18 @@ class DivergenceScenarioTest extends Scenario {
 
         assertThat(findHaltedNodeIds()).containsExactly(1);
         assertThat(getReplica(1).getHaltReason()).contains("memory is corrupt");
+        assertThat(getReplica(1).getSnapshots().getLatest().index()).isEqualTo(snapshotIndex);
+        wipeNodes(List.of(1));
+    }
+
+    @Test
+    void changeOfACorruptBalanceHaltsItsReplicaByItsLink() {
+        long snapshotIndex = getReplica(1).getSnapshots().getLatest().index();
+        DivergentMachine.flipBalanceBit(getReplica(1), LedgerModel.findAccounts(SHARD, 1)[0], 40);
+        writeAndCompareHashes();
+
+        assertThat(findHaltedNodeIds()).containsExactly(1);
+        assertThat(getReplica(1).getHaltReason()).contains("differs from the majority's");
         assertThat(getReplica(1).getSnapshots().getLatest().index()).isEqualTo(snapshotIndex);
         wipeNodes(List.of(1));
     }
