@@ -255,6 +255,11 @@ public final class RaftLog {
         return new LogStatus(state.trust().isTrusted(), getLastTerm(), getLastIndex(), runs);
     }
 
+    /** Returns an entry that retains its whole chunk. */
+    public LogEntry getSlice(long index) {
+        return entries.getSlice(index);
+    }
+
     /** Returns a copy. */
     public LogEntry getEntry(long index) {
         return entries.getSlice(index).detachData();

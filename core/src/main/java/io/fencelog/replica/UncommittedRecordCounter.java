@@ -28,14 +28,14 @@ final class UncommittedRecordCounter {
             recordCount = 0;
         }
         while (lastIndex < log.getLastIndex()) {
-            addEntry(log.getEntry(++lastIndex));
+            addEntry(log.getSlice(++lastIndex));
         }
         return recordCount;
     }
 
     private boolean isCountedEntryTruncated() {
         return lastIndex > commitIndex
-                && (lastIndex > log.getLastIndex() || log.getEntry(lastIndex).term() != lastTerm);
+                && (lastIndex > log.getLastIndex() || log.getSlice(lastIndex).term() != lastTerm);
     }
 
     private void addEntry(LogEntry entry) {

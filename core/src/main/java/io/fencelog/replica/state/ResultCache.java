@@ -26,6 +26,9 @@ final class ResultCache {
     /** Smaller results of {@link #lastUsed} are part of a replica's fixed overhead. */
     private static final int MIN_COUNTED_COPY_BYTES = 16 << 10;
 
+    private static final int ROW_BUFFER_BYTES = 16 << 10;
+    private static final ThreadLocal<byte[]> ROW_BUFFER = ThreadLocal.withInitial(() -> new byte[ROW_BUFFER_BYTES]);
+
     private final EntryList rows = new EntryList();
     private final LongFunction<LogEntry> log;
 
@@ -39,14 +42,15 @@ final class ResultCache {
     }
 
     void add(AppliedEntry entry) {
-        byte[] row = new byte[HEADER_BYTES + entry.results().length];
+        int rowBytes = HEADER_BYTES + entry.results().length;
+        byte[] row = rowBytes <= ROW_BUFFER_BYTES ? ROW_BUFFER.get() : new byte[rowBytes];
         LittleEndian.putLong(row, 0, entry.entry().index());
         LittleEndian.putLong(row, FIRST_OFFSET_FIELD, entry.firstOffset());
         LittleEndian.putInt(row, RECORD_COUNT_FIELD, entry.recordCount());
         System.arraycopy(entry.results(), 0, row, HEADER_BYTES, entry.results().length);
         lastUsed = entry;
         lastUsedPosition = getEndPosition();
-        rows.append(new LogEntry(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row));
+        rows.append(new LogEntry(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row, 0, rowBytes));
     }
 
     void evictThrough(long logIndex) {

@@ -15,12 +15,13 @@ final class BlockBuilder {
     private long endOffset;
 
     /** Creates an empty block in {@code array}, to which {@code first} must be added next. */
-    BlockBuilder(int shard, AppliedEntry first, byte[] array) {
+    BlockBuilder(int shard, AppliedEntry first, byte[] array, int expectedRowCount) {
         this.shard = shard;
         firstIndex = first.entry().index();
         firstOffset = first.firstOffset();
         nextIndex = firstIndex;
         body = LittleEndian.wrap(array);
+        sequenceRows.reserveRows(expectedRowCount);
         EntryBlocks.putPrefix(body, shard, first);
     }
 

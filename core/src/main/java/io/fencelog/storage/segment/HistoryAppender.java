@@ -27,6 +27,7 @@ public final class HistoryAppender {
     private int runningWriteCount;
 
     private int previousBlockBytes;
+    private int previousRowCount;
 
     HistoryAppender(
             SegmentResources resources,
@@ -49,7 +50,7 @@ public final class HistoryAppender {
         BlockBuilder block = catalog.openBlock;
         if (block == null || block.getNextIndex() != applied.entry().index()) {
             closeBlock();
-            block = new BlockBuilder(shard, applied, resources.blockArrays.takeArray(previousBlockBytes));
+            block = new BlockBuilder(shard, applied, resources.blockArrays.takeArray(previousBlockBytes), previousRowCount / 8 * 9);
             catalog.openBlock = block;
         }
         block.addEntry(applied);
@@ -65,6 +66,7 @@ public final class HistoryAppender {
             catalog.openBlock = null;
             catalog.closedBlocks.add(block);
             previousBlockBytes = block.getBodyBytes();
+            previousRowCount = block.sequenceRows().getRowCount();
             addClosedBytes(block.getBodyBytes());
         }
     }

@@ -14,6 +14,10 @@ final class IndexRows {
         this.columnCount = columnCount;
     }
 
+    void reserveRows(int rowCount) {
+        reserveValues(rowCount * columnCount);
+    }
+
     int getRowCount() {
         return valueCount / columnCount;
     }

@@ -12,7 +12,7 @@ import java.util.List;
  */
 record MemoryBlock(int shard, Extent extent, ByteBuffer body, IndexRows sequenceRows) {
     static MemoryBlock of(int shard, List<AppliedEntry> entries) {
-        BlockBuilder builder = new BlockBuilder(shard, entries.get(0), new byte[EntryBlocks.getBodyBytes(entries)]);
+        BlockBuilder builder = new BlockBuilder(shard, entries.get(0), new byte[EntryBlocks.getBodyBytes(entries)], 0);
         entries.forEach(builder::addEntry);
         return builder.createView();
     }
