@@ -20,7 +20,26 @@ public final class Limits {
     private static final Pattern HOST =
             Pattern.compile("[A-Za-z0-9_][A-Za-z0-9._-]{0,252}|[0-9A-Fa-f]{0,4}(:[0-9A-Fa-f.]{0,15}){2,7}");
 
+    /** A key's time is in the years 2020 to 2099. Outside them, a zero-padded counter only has the syntax of a ULID. */
+    private static final long MIN_KEY_TIME_MILLIS = 1_577_836_800_000L;
+
+    private static final long END_KEY_TIME_MILLIS = 4_102_444_800_000L;
+
     private Limits() {}
+
+    /** Returns whether {@code timeMillis} can be the time of an idempotency key. This is part of a request's identity, so it never changes. */
+    public static boolean isKeyTime(long timeMillis) {
+        return timeMillis >= MIN_KEY_TIME_MILLIS && timeMillis < END_KEY_TIME_MILLIS;
+    }
+
+    /** Throws {@link IllegalArgumentException} unless the parameter {@code name} passes {@link #isKeyTime}, or is 0 for no time. */
+    public static long checkKeyTime(String name, long timeMillis) {
+        if (timeMillis != 0 && !isKeyTime(timeMillis)) {
+            throw new IllegalArgumentException(
+                    name + "=" + timeMillis + " is not a time in the years 2020 to 2099, in milliseconds since 1970");
+        }
+        return timeMillis;
+    }
 
     /** Throws {@link IllegalArgumentException} if the key or the payload of a record is too long. */
     public static void checkRecord(int keyLength, int payloadLength) {

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param timestampMillis the leader's logged wall-clock time
  * @param result what the state machine returned for this record
  * @param idempotencyKey null unless the record was appended with one
+ * @param createdAtMillis the time that the caller sent with that key, or 0
  */
 public record LogRecord(
         long offset,
@@ -20,7 +21,20 @@ public record LogRecord(
         byte[] key,
         byte[] payload,
         byte[] result,
-        @Nullable String idempotencyKey) {
+        @Nullable String idempotencyKey,
+        long createdAtMillis) {
+    /** Creates a record without {@code createdAtMillis}. */
+    public LogRecord(
+            long offset,
+            RequestId requestId,
+            long timestampMillis,
+            byte[] key,
+            byte[] payload,
+            byte[] result,
+            @Nullable String idempotencyKey) {
+        this(offset, requestId, timestampMillis, key, payload, result, idempotencyKey, 0);
+    }
+
     /** Creates a record without an idempotency key. */
     public LogRecord(
             long offset, RequestId requestId, long timestampMillis, byte[] key, byte[] payload, byte[] result) {

@@ -50,6 +50,19 @@ public interface StateMachine {
         return Optional.empty();
     }
 
+    /** Returns the {@code createdAtMillis} of the request that {@link #findPrerequisiteKey} has named, or 0 if {@code record} has none. */
+    default long getPrerequisiteCreatedAtMillis(RecordView record) {
+        return 0;
+    }
+
+    /**
+     * Returns a logged time before which the retention of the idempotency key of {@code record} must not begin, because state may be
+     * stored under that key until then; or 0. It must neither read nor change state.
+     */
+    default long getKeyDeadlineMillis(RecordView record) {
+        return 0;
+    }
+
     /** Returns the earliest logged time at which {@link #onDeadline} has work, or {@link Long#MAX_VALUE}. It is called for every entry. */
     default long getNextDeadlineMillis() {
         return Long.MAX_VALUE;

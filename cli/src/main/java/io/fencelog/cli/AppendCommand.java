@@ -51,14 +51,15 @@ final class AppendCommand implements Callable<Integer> {
                     return new RecordFormat(client)
                             .printOutcome(output, request.send().join());
                 },
-                (log, idempotencyKey) -> {
+                (log, idempotencyKey, createdAtMillis) -> {
                     Output.printProgress("sending " + log.getRequestId(keyBytes, idempotencyKey));
-                    KeyScope scope = KeyScope.ofRecord(keyBytes, idempotencyKey);
+                    KeyScope scope = KeyScope.ofRecord(keyBytes, idempotencyKey, createdAtMillis);
                     return new RecordFormat(log)
                             .withScope(scope)
                             .printOutcome(
                                     output,
-                                    scope.annotateFailure(log.append(keyBytes, payloadBytes, idempotencyKey))
+                                    scope.annotateFailure(
+                                                    log.append(keyBytes, payloadBytes, idempotencyKey, createdAtMillis))
                                             .join());
                 });
     }

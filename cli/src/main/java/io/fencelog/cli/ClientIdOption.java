@@ -7,7 +7,6 @@ import io.fencelog.client.LogOperations;
 import io.fencelog.protocol.KeyTimes;
 import java.io.IOException;
 import java.util.UUID;
-import java.util.function.ToIntBiFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -36,6 +35,15 @@ final class ClientIdOption {
     @Mixin
     ReplayOption replay = new ReplayOption();
 
+    @Mixin
+    KeyTimeOption time = new KeyTimeOption();
+
+    /** Sends the request of a command under an idempotency key, and returns the exit code. */
+    @FunctionalInterface
+    interface KeyedWriter {
+        int writeRecord(LogOperations log, String idempotencyKey, long createdAtMillis);
+    }
+
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command = CommandSpec.create();
 
@@ -44,13 +52,11 @@ final class ClientIdOption {
     }
 
     /** Runs one of the two writers, and returns its exit code. */
-    int runWriter(
-            ClusterOptions cluster,
-            ToIntFunction<FencelogClient> sessionWriter,
-            ToIntBiFunction<LogOperations, String> keyedWriter)
+    int runWriter(ClusterOptions cluster, ToIntFunction<FencelogClient> sessionWriter, KeyedWriter keyedWriter)
             throws IOException {
         String key = idempotencyKey;
         replay.checkIdempotencyKey(key != null);
+        long createdAtMillis = time.getMillis(key != null);
         if (key != null) {
             if (command.commandLine().getParseResult().hasMatchedOption("--client-id")) {
                 throw new UsageException("expected only one of --client-id and --idempotency-key");
@@ -59,10 +65,10 @@ final class ClientIdOption {
         }
         if (key != null || clientId == null) {
             try (FencelogTransport transport = cluster.connectTransport()) {
-
-                return keyedWriter.applyAsInt(
+                return keyedWriter.writeRecord(
                         replay.selectOperations(transport),
-                        key == null ? KeyTimes.createOrderedKey(System.currentTimeMillis(), UUID.randomUUID()) : key);
+                        key == null ? KeyTimes.createOrderedKey(System.currentTimeMillis(), UUID.randomUUID()) : key,
+                        createdAtMillis);
             }
         }
         try (FencelogClient client = cluster.createBuilder()

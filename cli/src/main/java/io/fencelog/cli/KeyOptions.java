@@ -6,6 +6,7 @@ import io.fencelog.protocol.KeyScope;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Names a request by its idempotency key and its record key or account. */
@@ -19,8 +20,11 @@ final class KeyOptions {
     @Option(names = "--account", paramLabel = "ACCOUNT", description = "Its debited or funded account.")
     private @Nullable Long account;
 
+    @Mixin
+    KeyTimeOption time = new KeyTimeOption();
+
     boolean isGiven() {
-        return idempotencyKey != null || key != null || account != null;
+        return time.getMillis(idempotencyKey != null) != 0 || idempotencyKey != null || key != null || account != null;
     }
 
     KeyScope getScope() {
@@ -33,7 +37,8 @@ final class KeyOptions {
             UsageException.checkMinimum("--account", account, 0);
         }
         return key == null
-                ? new PaymentKey(Objects.requireNonNull(account), text).toScope(KeyScope.ANY_PAYMENT)
-                : KeyScope.ofRecord(key.getBytes(StandardCharsets.UTF_8), text);
+                ? new PaymentKey(Objects.requireNonNull(account), text, time.getMillis(true))
+                        .toScope(KeyScope.ANY_PAYMENT)
+                : KeyScope.ofRecord(key.getBytes(StandardCharsets.UTF_8), text, time.getMillis(true));
     }
 }

@@ -29,8 +29,8 @@ final class KeysCommand {
         try (FencelogTransport transport = cluster.connectTransport()) {
             KeyScope scope = key.getScope();
             byte[] recordKey = scope.key().recordKey();
-            Optional<Verdict> verdict = scope.annotateFailure(
-                            transport.lookUp(recordKey, scope.key().text()))
+            Optional<Verdict> verdict = scope.annotateFailure(transport.lookUp(
+                            recordKey, scope.key().text(), scope.key().createdAtMillis()))
                     .join();
             RecordFormat format = new RecordFormat(transport).withScope(scope);
             return verdict.isPresent()

@@ -135,9 +135,14 @@ final class LedgerCommand {
     int voidHold(
             @Mixin PostingOptions posting,
             @Parameters(paramLabel = "ACCOUNT", description = "The account of the hold.") Long account,
-            @Parameters(paramLabel = "HOLD_KEY", description = "The idempotency key of the hold.") String holdKey)
+            @Parameters(paramLabel = "HOLD_KEY", description = "The idempotency key of the hold.") String holdKey,
+            @Option(
+                            names = "--hold-created-at-millis",
+                            paramLabel = "MILLIS",
+                            description = "The --created-at-millis of the hold.")
+                    long holdCreatedAtMillis)
             throws IOException {
-        return posting.post(currency -> new LedgerOperation.VoidHold(account, holdKey, currency));
+        return posting.post(currency -> new LedgerOperation.VoidHold(account, holdKey, currency, holdCreatedAtMillis));
     }
 
     @Command(

@@ -83,9 +83,10 @@ final class LedgerReplayCommand implements Callable<Integer> {
 
     private static CompletableFuture<LedgerOutcome> sendLine(KeyedLedgerClient ledger, PaymentLines.Line line) {
         LedgerOperation operation = line.operation();
+        KeyedLedgerClient timedLedger = ledger.withCreatedAtMillis(line.createdAtMillis());
         return operation == null
-                ? ledger.resolve(line.idempotencyKey(), line.account())
-                : ledger.post(line.idempotencyKey(), operation, line.memo());
+                ? timedLedger.resolve(line.idempotencyKey(), line.account())
+                : timedLedger.post(line.idempotencyKey(), operation, line.memo());
     }
 
     private static String formatResult(PaymentReplayer.Result result) {

@@ -36,8 +36,12 @@ record LostHistoryPrinter(Output output, RecordFormat recordFormat) {
                 continue;
             }
             Map<String, Object> fields = createFields(shard, applied, type);
-            if (type.decodeBody(cursor.getData(), cursor.getBodyIndex(), cursor.getBodyLength())
-                    instanceof Command.Resolve resolve) {
+            Command command = type.decodeBody(cursor.getData(), cursor.getBodyIndex(), cursor.getBodyLength());
+            if (command instanceof Command.FenceKey fence) {
+                fields.put("firstRequestId", fence.id().toRequestId(shard).toString());
+                fields.put("count", 1);
+                fields.put("createdAtMillis", fence.createdAtMillis());
+            } else if (command instanceof Command.Resolve resolve) {
                 RequestId firstId = new RequestId(
                         resolve.session().clientId(), shard, resolve.session().epoch(), resolve.firstSequence());
                 fields.put("firstRequestId", firstId.toString());
@@ -56,14 +60,14 @@ record LostHistoryPrinter(Output output, RecordFormat recordFormat) {
             }
             for (RecordBatch batch = new RecordBatch().wrap(cursor.getData(), cursor.getBodyIndex()); batch.next(); ) {
                 if (Results.isSkipped(applied.results(), resultIndex)) {
-                    printUnappliedRecord(shard, applied, batch);
+                    printUnappliedRecord(shard, applied, batch, cursor.getBodyIndex() + cursor.getBodyLength());
                 }
                 resultIndex = Results.getEndIndex(applied.results(), resultIndex);
             }
         }
     }
 
-    private void printUnappliedRecord(int shard, AppliedEntry applied, RecordBatch batch) {
+    private void printUnappliedRecord(int shard, AppliedEntry applied, RecordBatch batch, int endIndex) {
         Map<String, Object> fields = createFields(shard, applied, CommandType.APPEND);
         fields.put("applied", false);
         SessionId session = batch.decodeSession();
@@ -72,6 +76,10 @@ record LostHistoryPrinter(Output output, RecordFormat recordFormat) {
         String idempotencyKey = KeyedBatch.findIdempotencyKey(batch);
         if (idempotencyKey != null) {
             fields.put("idempotencyKey", idempotencyKey);
+        }
+        long createdAtMillis = KeyedBatch.getCreatedAtMillis(batch, endIndex);
+        if (createdAtMillis != 0) {
+            fields.put("createdAtMillis", createdAtMillis);
         }
         byte[] payload = Arrays.copyOfRange(
                 batch.getArray(), batch.getPayloadIndex(), batch.getPayloadIndex() + batch.getPayloadLength());

@@ -56,8 +56,8 @@ final class PostingOptions {
                             output,
                             posting.send().join());
                 },
-                (log, idempotencyKey) -> {
-                    KeyedLedgerClient ledger = new KeyedLedgerClient(log);
+                (log, idempotencyKey, createdAtMillis) -> {
+                    KeyedLedgerClient ledger = new KeyedLedgerClient(log).withCreatedAtMillis(createdAtMillis);
                     Output.printProgress("sending " + log.getRequestId(operation.getKey(), idempotencyKey));
                     KeyScope scope =
                             new PaymentKey(operation.getKeyAccount(), idempotencyKey).toScope(operation.getName());

@@ -145,6 +145,9 @@ final class RecordFormat {
         if (idempotencyKey != null) {
             line.append(" idempotencyKey=").append(formatKey(idempotencyKey));
         }
+        if (record.createdAtMillis() != 0) {
+            line.append(" createdAtMillis=").append(record.createdAtMillis());
+        }
         Map<String, Object> operation = decodeOperation(record);
         if (operation.isEmpty()) {
             return line + " key=" + formatBytes(record.key()) + " payload=" + formatBytes(record.payload()) + " result="

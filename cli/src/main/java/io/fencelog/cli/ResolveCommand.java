@@ -55,8 +55,8 @@ final class ResolveCommand implements Callable<Integer> {
                 verdict = log.resolve(Objects.requireNonNull(id));
             } else {
                 id = log.getRequestId(scope.key().recordKey(), scope.key().text());
-                verdict = scope.annotateFailure(
-                        log.resolve(scope.key().recordKey(), scope.key().text()));
+                verdict = scope.annotateFailure(log.resolve(
+                        scope.key().recordKey(), scope.key().text(), scope.key().createdAtMillis()));
             }
             return new RecordFormat(transport).withScope(scope).printOutcome(output, Futures.await(verdict));
         } catch (FencelogException e) {

@@ -149,8 +149,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     }
 
     private static IdempotencyKey copyKey(byte[] key, String idempotencyKey, long createdAtMillis) {
-        return new IdempotencyKey(
-                key.clone(), idempotencyKey, KeyTimes.checkTimeMillis("createdAtMillis", createdAtMillis));
+        return new IdempotencyKey(key.clone(), idempotencyKey, Limits.checkKeyTime("createdAtMillis", createdAtMillis));
     }
 
     /** Like {@link #lookUp(byte[], String)}, for a request ID. A shard that has run release 0.4.0 refuses an absent one. */

@@ -35,13 +35,14 @@ public enum ReserveLevel {
     public static ReserveLevel of(Command command, Predicate<Command.SetCheckpoint> isReleaseOrRenewal) {
         return switch (command.getType()) {
             case APPEND -> APPENDS;
-            case RESOLVE, STORE_LOST_KEY, STORE_KEY -> FENCES;
+            case RESOLVE, FENCE_KEY, STORE_LOST_KEY, STORE_KEY, STORE_TIMED_KEY -> FENCES;
             case GRANT_EPOCH, OPEN, CLOSE -> TRIM_PREREQUISITES;
             case SET_CHECKPOINT ->
                 isReleaseOrRenewal.test((Command.SetCheckpoint) command) ? ALWAYS : TRIM_PREREQUISITES;
             // Only administrators and nodes send these.
             case TRIM,
                     EXPIRE_KEYS,
+                    REQUIRE_KEY_TIME,
                     ADMINISTER,
                     CHANGE_MACHINE,
                     CHECK_HASH,

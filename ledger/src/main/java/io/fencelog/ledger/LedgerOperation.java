@@ -282,10 +282,17 @@ public sealed interface LedgerOperation {
      * Ends the hold whose idempotency key is {@code holdKey}, and releases its amount. If that hold has not arrived, it never commits.
      *
      * @param currency that of the hold, or null for any
+     * @param holdCreatedAtMillis the {@code createdAtMillis} of the hold, or 0 if it has none
      */
-    record VoidHold(long account, String holdKey, @Nullable String currency) implements LedgerOperation {
+    record VoidHold(long account, String holdKey, @Nullable String currency, long holdCreatedAtMillis)
+            implements LedgerOperation {
         public VoidHold {
             checkHoldFields("account", account, holdKey, currency);
+            Limits.checkKeyTime("holdCreatedAtMillis", holdCreatedAtMillis);
+        }
+
+        public VoidHold(long account, String holdKey, @Nullable String currency) {
+            this(account, holdKey, currency, 0);
         }
 
         @Override

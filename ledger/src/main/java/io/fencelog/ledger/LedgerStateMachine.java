@@ -148,6 +148,21 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
     }
 
     @Override
+    public long getPrerequisiteCreatedAtMillis(RecordView record) {
+        return OperationLayout.getAmount(record.getArray(), record.getPayloadIndex());
+    }
+
+    /** A hold is stored under its key, so that key outlasts the hold's timeout. */
+    @Override
+    public long getKeyDeadlineMillis(RecordView record) {
+        byte[] array = record.getArray();
+        int index = record.getPayloadIndex();
+        return record.getPayloadLength() > 0 && array[index] == OperationLayout.HOLD && isApplicable(record)
+                ? record.getTimestampMillis() + OperationLayout.getTimeoutMillis(array, index)
+                : 0;
+    }
+
+    @Override
     public long getNextDeadlineMillis() {
         return state.holds == null ? Long.MAX_VALUE : state.holds.getNextDeadlineMillis();
     }

@@ -64,7 +64,7 @@ final class OperationCodec {
                     encodeCurrencyHeader(
                             OperationLayout.VOID,
                             voidHold,
-                            0,
+                            voidHold.holdCreatedAtMillis(),
                             1 + voidHold.holdKey().length()),
                     voidHold.holdKey());
         }
@@ -159,7 +159,8 @@ final class OperationCodec {
                 new Hold(account, amount, OperationLayout.getTimeoutMillis(payload, 0), currency);
             case OperationLayout.CAPTURE ->
                 new Capture(account, OperationLayout.decodeHoldKey(payload, 0), decodeLegs(payload), currency);
-            case OperationLayout.VOID -> new VoidHold(account, OperationLayout.decodeHoldKey(payload, 0), currency);
+            case OperationLayout.VOID ->
+                new VoidHold(account, OperationLayout.decodeHoldKey(payload, 0), currency, amount);
             default -> new Deposit(account, amount, currency);
         };
     }

@@ -25,7 +25,7 @@ import java.nio.charset.StandardCharsets;
  * 8 account settings    int64 currency, int8 frozen; amount is the overdraft limit
  * 9 hold                int64 currency, int64 timeoutMillis
  * 10 capture            the fields of type 5, uint8 length, holdKey
- * 11 void               int64 currency, uint8 length, holdKey; amount is 0
+ * 11 void               int64 currency, uint8 length, holdKey; amount is holdCreatedAtMillis, or 0
  * </pre>
  *
  * The types above {@link #CREDIT} need machine version 2.
@@ -114,7 +114,7 @@ final class OperationLayout {
                                 && getTimeoutMillis(array, index) > 0
                                 && getTimeoutMillis(array, index) <= LedgerOperation.Hold.MAX_TIMEOUT_MILLIS;
                     case CAPTURE -> hasValidLegs(array, index) && hasValidHoldKey(array, index);
-                    case VOID -> amount == 0 && hasValidHoldKey(array, index);
+                    case VOID -> (amount == 0 || Limits.isKeyTime(amount)) && hasValidHoldKey(array, index);
                     default -> amount > 0;
                 };
     }

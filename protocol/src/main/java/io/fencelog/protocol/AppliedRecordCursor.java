@@ -46,7 +46,7 @@ public final class AppliedRecordCursor {
         return commands.getTimestampMillis();
     }
 
-    /** See {@link KeyedBatch#getCreatedAtMillis}. The current record must have an idempotency key. */
+    /** See {@link KeyedBatch#getCreatedAtMillis}. */
     public long getCreatedAtMillis() {
         return KeyedBatch.getCreatedAtMillis(batch, commands.getBodyIndex() + commands.getBodyLength());
     }

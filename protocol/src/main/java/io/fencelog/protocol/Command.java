@@ -317,6 +317,15 @@ public sealed interface Command extends Request {
     /** Proposed by leaders only. Adds a verdict that a stored entry shows, and that the key index lacks under {@code id}. */
     record StoreKey(KeyId id, long offset, byte[] payloadHash, byte[] result) implements Command {}
 
+    /** Like {@link StoreKey}, for a verdict with times. */
+    record StoreTimedKey(StoreKey verdict, long createdAtMillis, long expiryMillis) implements Command {}
+
+    /** Proposed by leaders only, in place of a {@link Resolve} that gives a time to an absent key without one. Answered as that is. */
+    record FenceKey(KeyId id, long createdAtMillis, boolean canExpire) implements Command {}
+
+    /** Proposed by leaders only. Applies the setting {@code requireKeyTime} of {@code metadataVersion}, unless a later one is applied. */
+    record RequireKeyTime(boolean isRequired, long metadataVersion) implements Command {}
+
     /** Proposed by leaders only. Each mixed-case key in a retained entry below {@code nextIndex} is stored in lower case too. */
     record AdvanceSpellingScan(long nextIndex) implements Command {
         /** The {@code nextIndex} of a finished scan. */

@@ -1,5 +1,6 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.Limits;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
@@ -61,7 +62,7 @@ public record IdempotencyKey(byte[] recordKey, String text, long createdAtMillis
 
     /** Throws {@link IllegalArgumentException} unless this key is valid and has {@code session} and {@code sequence}. */
     public void checkId(SessionId session, long sequence) {
-        KeyTimes.checkTimeMillis("createdAtMillis", createdAtMillis);
+        Limits.checkKeyTime("createdAtMillis", createdAtMillis);
         if (!getId().equals(KeyId.of(session, sequence))) {
             throw new IllegalArgumentException("epoch=" + session.epoch() + " and sequence=" + sequence
                     + " are not those of idempotencyKey=" + text);

@@ -78,18 +78,26 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
     /** Reverses {@link #toRequestId}. Throws {@link IllegalArgumentException} if no key can have this session. */
     public static KeyId of(SessionId session, long sequence) {
         checkSession(session);
-        String clientId = session.clientId();
-        return decode(clientId.getBytes(StandardCharsets.US_ASCII), 0, clientId.length(), session.epoch(), sequence);
+        byte[] clientId = session.clientId().getBytes(StandardCharsets.US_ASCII);
+        return new KeyId(parseTimeMillis(clientId, 0, clientId.length), session.epoch() - FIRST_EPOCH, sequence - 1);
     }
 
     /** Returns the ID in the header of a batch that has passed {@link KeyedBatch#checkIdentity}. */
     public static KeyId of(RecordBatch batch) {
-        return decode(
-                batch.getArray(),
-                batch.getClientIdIndex(),
-                batch.getClientIdLength(),
-                batch.getEpoch(),
-                batch.getFirstSequence());
+        return new KeyId(getTimeMillis(batch), getHighBits(batch), getLowBits(batch));
+    }
+
+    /** This and the next two methods return the components of {@link #of(RecordBatch)} without allocation. */
+    public static long getTimeMillis(RecordBatch batch) {
+        return parseTimeMillis(batch.getArray(), batch.getClientIdIndex(), batch.getClientIdLength());
+    }
+
+    public static long getHighBits(RecordBatch batch) {
+        return batch.getEpoch() - FIRST_EPOCH;
+    }
+
+    public static long getLowBits(RecordBatch batch) {
+        return batch.getFirstSequence() - 1;
     }
 
     /** Returns this thread's SHA-256 instance. The caller must finish its digest before any other use. */
@@ -142,12 +150,12 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
         }
     }
 
-    private static KeyId decode(byte[] array, int clientIdIndex, int clientIdLength, long epoch, long sequence) {
+    private static long parseTimeMillis(byte[] array, int clientIdIndex, int clientIdLength) {
         long timeMillis = 0;
         for (int index = TIME_PREFIX.length(); index < clientIdLength; index++) {
             timeMillis = 10 * timeMillis + (array[clientIdIndex + index] - '0');
         }
-        return new KeyId(timeMillis, epoch - FIRST_EPOCH, sequence - 1);
+        return timeMillis;
     }
 
     private static MessageDigest createDigest() {

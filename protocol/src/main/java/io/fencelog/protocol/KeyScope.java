@@ -21,8 +21,8 @@ public record KeyScope(IdempotencyKey key, @Nullable Long account, String operat
     /** The operation of a ledger's Resolve or lookup, which covers both. */
     public static final String ANY_PAYMENT = "outgoing_transfer_or_deposit";
 
-    public static KeyScope ofRecord(byte[] recordKey, String idempotencyKey) {
-        return new KeyScope(new IdempotencyKey(recordKey, idempotencyKey), null, "append");
+    public static KeyScope ofRecord(byte[] recordKey, String idempotencyKey, long createdAtMillis) {
+        return new KeyScope(new IdempotencyKey(recordKey, idempotencyKey, createdAtMillis), null, "append");
     }
 
     /** Returns the JSON fields of an answer. A record key that is not printable ASCII is {@code keyBase64}. */

@@ -1,14 +1,11 @@
 package io.fencelog.protocol;
 
+import io.fencelog.api.Limits;
 import java.util.UUID;
 
 /** The time in an idempotency key. It is part of a request's identity, so these rules never change. */
 public final class KeyTimes {
     public static final long NO_TIME = 0;
-
-    // The years 2020 to 2099. Outside them, a key such as a zero-padded counter only has the syntax of a ULID.
-    private static final long MIN_TIME_MILLIS = 1_577_836_800_000L;
-    private static final long END_TIME_MILLIS = 4_102_444_800_000L;
 
     private static final String UUID_TEMPLATE = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
     private static final String ULID_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
@@ -25,16 +22,14 @@ public final class KeyTimes {
         } else if (key.length() == ULID_LENGTH) {
             timeMillis = parseUlid(key);
         }
-        return timeMillis >= MIN_TIME_MILLIS && timeMillis < END_TIME_MILLIS ? timeMillis : NO_TIME;
+        return Limits.isKeyTime(timeMillis) ? timeMillis : NO_TIME;
     }
 
-    /** Throws {@link IllegalArgumentException} unless the parameter {@code name} is {@link #NO_TIME} or a plausible time. */
-    public static long checkTimeMillis(String name, long timeMillis) {
-        if (timeMillis != NO_TIME && (timeMillis < MIN_TIME_MILLIS || timeMillis >= END_TIME_MILLIS)) {
-            throw new IllegalArgumentException(
-                    name + "=" + timeMillis + " is not a time in the years 2020 to 2099, in milliseconds since 1970");
-        }
-        return timeMillis;
+    /** Returns the earlier of two times, either of which may be {@link #NO_TIME}. */
+    public static long selectEarlierTime(long leftMillis, long rightMillis) {
+        return leftMillis == NO_TIME || rightMillis == NO_TIME
+                ? Math.max(leftMillis, rightMillis)
+                : Math.min(leftMillis, rightMillis);
     }
 
     /** A key without a time never expires. */

@@ -38,11 +38,11 @@ public final class KeyedBatch {
         return createAppend(id, key, payload, idempotencyKey, KeyTimes.NO_TIME);
     }
 
-    /** Also throws unless {@code createdAtMillis} passes {@link KeyTimes#checkTimeMillis}. */
+    /** Also throws unless {@code createdAtMillis} passes {@link Limits#checkKeyTime}. */
     public static Command.Append createAppend(
             KeyId id, byte[] key, byte[] payload, String idempotencyKey, long createdAtMillis) {
         Limits.checkRecord(key.length, payload.length);
-        boolean hasTime = KeyTimes.checkTimeMillis("createdAtMillis", createdAtMillis) != KeyTimes.NO_TIME;
+        boolean hasTime = Limits.checkKeyTime("createdAtMillis", createdAtMillis) != KeyTimes.NO_TIME;
         SessionId session = id.getSession();
         byte[] clientId = session.clientId().getBytes(StandardCharsets.US_ASCII);
         byte[] batch = new byte
@@ -66,6 +66,9 @@ public final class KeyedBatch {
 
     /** Returns the time of the current record of {@code batch}, which ends at {@code endIndex}, or {@link KeyTimes#NO_TIME}. */
     public static long getCreatedAtMillis(RecordBatch batch, int endIndex) {
+        if (!KeyId.isKeyEpoch(batch.getEpoch())) {
+            return KeyTimes.NO_TIME;
+        }
         int keyEndIndex = getKeyEndIndex(batch);
         return hasTime(batch.getArray(), keyEndIndex, endIndex)
                 ? LittleEndian.getLong(batch.getArray(), keyEndIndex + 1)
@@ -171,7 +174,7 @@ public final class KeyedBatch {
         Limits.checkRange("batch length", array.length, lengthIndex + 1L, RecordBatch.MAX_BYTES);
         int endIndex = getKeyEndIndex(batch);
         if (hasTime(array, endIndex, array.length)) {
-            KeyTimes.checkTimeMillis("createdAtMillis", getCreatedAtMillis(batch, array.length));
+            Limits.checkKeyTime("createdAtMillis", getCreatedAtMillis(batch, array.length));
             endIndex += TIME_BYTES;
         }
         if (endIndex < array.length) {

@@ -54,6 +54,7 @@ public final class RecordPages {
                 Arrays.copyOfRange(batch.getArray(), batch.getKeyIndex(), payloadIndex),
                 Arrays.copyOfRange(batch.getArray(), payloadIndex, payloadIndex + batch.getPayloadLength()),
                 cursor.copyResult(),
-                KeyedBatch.findIdempotencyKey(batch));
+                KeyedBatch.findIdempotencyKey(batch),
+                cursor.getCreatedAtMillis());
     }
 }

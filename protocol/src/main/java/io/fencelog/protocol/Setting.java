@@ -13,8 +13,10 @@ public enum Setting {
     CATCH_UP_BYTES_PER_SECOND("catchUpBytesPerSecond", 300 << 20, 1024, 1L << 40),
     /** 1 moves leaders to their preferred nodes; 0 leaves them where they are elected. */
     LEADER_BALANCING("leaderBalancing", 1, 0, 1),
-    /** How long an idempotency key that contains its time is kept; 0 keeps every key. */
+    /** How long an idempotency key that can expire is kept; 0 keeps every key. */
     KEY_RETENTION_MILLIS("idempotencyKeyRetentionMillis", 0, 0, 1L << 45),
+    /** 1 requires a time for each new idempotency key, in the key or as {@code createdAtMillis}, so that all of them expire. */
+    REQUIRE_KEY_TIME("requireKeyTime", 0, 0, 1),
     /** The latest {@link Command.RecordKeyLoss#lossMillis} despite which absent idempotency keys count as new. */
     ACCEPTED_KEY_LOSS_MILLIS("acceptedKeyLossMillis", 0, 0, 1L << 45);
 

@@ -7,6 +7,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
@@ -14,6 +15,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.serve.AbsentKeyPolicy;
+import io.fencelog.replica.state.KeyState;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
@@ -46,7 +48,7 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
     }
 
     @Override
-    public Reply.@Nullable Failure findRefusal(KeyId id, KeyLookup lookup, boolean isReplay) {
+    public Reply.@Nullable Failure findRefusal(KeyId id, long timeMillis, KeyLookup lookup, boolean isReplay) {
         RecoveryStage stage = state.getRecoveryStage();
         if (stage != RecoveryStage.OPEN) {
             return isReplay && stage == RecoveryStage.REPLAYS ? null : stage.findRefusal(shard);
@@ -58,10 +60,11 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
                             .formatted(id.toRequestId(shard)));
         }
         Reply.Failure refusal = state.getKeys().findUnreconciledLoss(state.getLostGeneration());
-        refusal = refusal != null || isReplay ? refusal : findAbandonmentRefusal(id);
+        refusal = refusal != null || isReplay ? refusal : findAbandonmentRefusal(timeMillis);
         return refusal != null || isReplay
                 ? refusal
-                : state.getKeys().findPossibleLoss(id, state.getLostGeneration(), state.getLatestRecoveryMillis());
+                : state.getKeys()
+                        .findPossibleLoss(timeMillis, state.getLostGeneration(), state.getLatestRecoveryMillis());
     }
 
     @Override
@@ -106,13 +109,13 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
     }
 
     @Override
-    public OptionalLong findLossMillis(KeyId id, Command command, boolean isReplay) {
+    public OptionalLong findLossMillis(long timeMillis, Command command, boolean isReplay) {
         long lossMillis = findOrphanLossMillis(command, isReplay);
         // An abandoned key may be that of a correction too.
         lossMillis = command instanceof Command.StoreLostKey ? 0 : Math.max(lossMillis, getAbandonmentMillis());
         return lossMillis == 0
                         || lossMillis <= context.host().getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS)
-                        || isCreatedAfter(id, lossMillis)
+                        || isCreatedAfter(timeMillis, lossMillis)
                 ? OptionalLong.empty()
                 : OptionalLong.of(lossMillis);
     }
@@ -127,9 +130,9 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
     }
 
     @Override
-    public Reply.@Nullable Failure findLookupRefusal(KeyId id, @Nullable IdempotencyKey key) {
+    public Reply.@Nullable Failure findLookupRefusal(KeyId id, long timeMillis, @Nullable IdempotencyKey key) {
         OptionalLong lossMillis =
-                findLossMillis(id, new Command.Resolve(id.getSession(), id.getSequence(), 1, key), false);
+                findLossMillis(timeMillis, new Command.Resolve(id.getSession(), id.getSequence(), 1, key), false);
         return lossMillis.isEmpty()
                 ? null
                 : new Reply.Failure(
@@ -138,16 +141,16 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
                                 .formatted(Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey(), lossMillis.getAsLong()));
     }
 
-    /** Returns {@code HISTORY_LOST} if the time in the absent key {@code id} precedes an abandonment, or null. No acceptance ends that. */
-    private Reply.@Nullable Failure findAbandonmentRefusal(KeyId id) {
+    /** Returns {@code HISTORY_LOST} if the time of an absent key precedes an abandonment, or null. No acceptance ends that. */
+    private Reply.@Nullable Failure findAbandonmentRefusal(long timeMillis) {
         long lossMillis = getAbandonmentMillis();
-        if (!id.hasTime() || id.timeMillis() >= lossMillis) {
+        if (timeMillis == KeyTimes.NO_TIME || timeMillis >= lossMillis) {
             return null;
         }
         return new Reply.Failure(
                 ErrorCode.HISTORY_LOST,
-                "the idempotency key reads as a ULID or UUIDv7 with time=%s, and the shard abandoned keys at %s, so its request may have taken effect; only if it has not, use a new key or let an administrator replay it"
-                        .formatted(Instant.ofEpochMilli(id.timeMillis()), Instant.ofEpochMilli(lossMillis)));
+                "%s, and the shard abandoned keys at %s, so its request may have taken effect; only if it has not, use a new key or let an administrator replay it"
+                        .formatted(KeyState.describeTime(timeMillis), Instant.ofEpochMilli(lossMillis)));
     }
 
     /** Returns the time at which a {@link KeyAbandonment} last gave up keys that no entry holds, or 0. */
@@ -199,10 +202,10 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
     }
 
     /** A time in the future shows that the caller's clock is wrong, or that the key holds no time. */
-    private boolean isCreatedAfter(KeyId id, long lossMillis) {
-        long earliestMillis = id.timeMillis() - KeyTimeBound.MAX_CLOCK_SKEW_MILLIS;
+    private boolean isCreatedAfter(long timeMillis, long lossMillis) {
+        long earliestMillis = timeMillis - KeyTimeBound.MAX_CLOCK_SKEW_MILLIS;
         return earliestMillis > lossMillis
-                && id.timeMillis() > state.getOrphans().getAbandonedKeyTimeBoundMillis()
+                && timeMillis > state.getOrphans().getAbandonedKeyTimeBoundMillis()
                 && earliestMillis <= context.time().getWallMillis();
     }
 }

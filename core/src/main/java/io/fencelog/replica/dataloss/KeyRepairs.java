@@ -32,7 +32,7 @@ final class KeyRepairs {
     private int runningCount;
     private long resumeMillis = Long.MIN_VALUE;
 
-    private record Repair(Command.StoreKey command, List<KeyId> searchedIds, Condition condition) {}
+    private record Repair(KeyId id, Command command, List<KeyId> searchedIds, Condition condition) {}
 
     /** What must hold for the searched IDs. */
     private enum Condition {
@@ -90,17 +90,16 @@ final class KeyRepairs {
                 waitingRepairs.values().stream().limit(MAX_RUNNING_REPAIRS).toList();
         runningCount = repairs.size();
         for (Repair repair : repairs) {
-            new KeySearch(repair.command().id(), repair.searchedIds(), true)
+            new KeySearch(repair.id(), repair.searchedIds(), true)
                     .findVerdict(this::searchIndex, lookup -> onLookup(repair, lookup));
         }
     }
 
     private void addRepair(KeyId id, KeyLookup.Settled verdict, List<KeyId> searchedIds, Condition condition) {
-        waitingRepairs.putIfAbsent(id, new Repair(createCommand(id, verdict), searchedIds, condition));
-    }
-
-    private static Command.StoreKey createCommand(KeyId id, KeyLookup.Settled verdict) {
-        return new Command.StoreKey(id, verdict.offset(), verdict.payloadHash(), verdict.result());
+        // A later entry may have settled an expired key again, and this verdict would displace that one.
+        if (!verdict.isExpired(replica.getKeyIndex().getHorizonMillis())) {
+            waitingRepairs.putIfAbsent(id, new Repair(id, verdict.toCommand(id), searchedIds, condition));
+        }
     }
 
     /** Drops {@code callback} once the term has ended, because the store may then be closed. */
@@ -114,10 +113,13 @@ final class KeyRepairs {
 
     private void onLookup(Repair repair, KeyLookup lookup) {
         if (repair.condition() == Condition.NOT_EXPIRED && lookup instanceof KeyLookup.Settled settled) {
-            proposeRepair(repair, createCommand(repair.command().id(), settled));
+            proposeRepair(repair, settled.toCommand(repair.id()));
             return;
         }
-        boolean isNeeded = lookup == KeyLookup.Missing.ABSENT
+        // The stored expiry of a hold's key outlasts the time in its ID.
+        boolean isAbsent = lookup == KeyLookup.Missing.ABSENT
+                || (lookup == KeyLookup.Missing.EXPIRED && repair.command() instanceof Command.StoreTimedKey);
+        boolean isNeeded = isAbsent
                 ? repair.condition() != Condition.NEVER_SETTLED
                         || !replica.getKeyIndex().hasAbandonedKeys()
                 : lookup == KeyLookup.Missing.UNKNOWN
@@ -129,7 +131,7 @@ final class KeyRepairs {
         }
     }
 
-    private void proposeRepair(Repair repair, Command.StoreKey command) {
+    private void proposeRepair(Repair repair, Command command) {
         proposals.add(command, reply -> finishRepair(repair, reply instanceof Reply.Done));
         replica.requestFlush();
     }
@@ -137,7 +139,7 @@ final class KeyRepairs {
     private void finishRepair(Repair repair, boolean hasSucceeded) {
         runningCount--;
         if (hasSucceeded) {
-            waitingRepairs.remove(repair.command().id());
+            waitingRepairs.remove(repair.id());
         } else {
             resumeMillis = context.getNowMillis() + RETRY_MILLIS;
         }

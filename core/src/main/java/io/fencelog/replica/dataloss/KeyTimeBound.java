@@ -36,7 +36,9 @@ final class KeyTimeBound {
             return;
         }
         nextCheckMillis = context.getNowMillis() + CHECK_INTERVAL_MILLIS;
-        long maxTimeMillis = replica.getKeyIndex().findMaxTimeMillis();
+        long maxTimeMillis = Math.max(
+                replica.getKeyIndex().findMaxTimeMillis(),
+                state.getKeys().getTimes().getMaxCreatedAtMillis());
         if (maxTimeMillis > state.getTimestampMillis() + MAX_CLOCK_SKEW_MILLIS
                 && maxTimeMillis > state.getOrphans().getKeyTimeBoundMillis()) {
             nextCheckMillis = Long.MAX_VALUE;

@@ -9,6 +9,7 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.replica.state.KeyTimeState;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.HashMap;
@@ -27,10 +28,7 @@ public final class LoggedKeys {
         Map<KeyId, KeyLookup.Settled> recordVerdicts = new HashMap<>();
         for (AppliedRecordCursor records = new AppliedRecordCursor(applied); records.next(); ) {
             if (KeyId.isKeyEpoch(records.getBatch().getEpoch())) {
-                recordVerdicts.put(
-                        KeyId.of(records.getBatch()),
-                        KeyLookup.Settled.ofRecord(
-                                records, state.getMachineVersions().getStartOffset(), state.getFormat5Offset()));
+                recordVerdicts.put(KeyId.of(records.getBatch()), state.createKeyVerdict(records));
             }
         }
         RecordBatch batch = new RecordBatch();
@@ -71,7 +69,8 @@ public final class LoggedKeys {
     /** Returns whether {@code entry} has a {@link Command.StoreKey}, which no release before format 4 has logged. */
     public static boolean hasStoreKey(LogEntry entry) {
         for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
-            if (CommandType.findById(commands.getType()) == CommandType.STORE_KEY) {
+            CommandType type = CommandType.findById(commands.getType());
+            if (type == CommandType.STORE_KEY || type == CommandType.STORE_TIMED_KEY) {
                 return true;
             }
         }
@@ -96,7 +95,11 @@ public final class LoggedKeys {
         } else if (command instanceof Command.StoreLostKey lost) {
             visitor.accept(lost.id(), KeyLookup.Settled.LOST);
         } else if (command instanceof Command.StoreKey stored) {
-            visitor.accept(stored.id(), new KeyLookup.Settled(stored.offset(), stored.payloadHash(), stored.result()));
+            visitor.accept(stored.id(), KeyLookup.Settled.ofCommand(stored));
+        } else if (command instanceof Command.StoreTimedKey stored) {
+            visitor.accept(stored.verdict().id(), KeyLookup.Settled.ofCommand(stored));
+        } else if (command instanceof Command.FenceKey fence) {
+            visitor.accept(fence.id(), KeyTimeState.createVerdict(fence, commands.getTimestampMillis()));
         }
     }
 }

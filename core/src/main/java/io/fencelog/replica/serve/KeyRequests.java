@@ -8,6 +8,7 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
@@ -17,7 +18,6 @@ import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
-import io.fencelog.replica.state.KeyState;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * Serves the appends, Resolves and lookups with an idempotency key, for one term after its term fence.
  *
  * <p>Invariant: from before its lookup until its entry is applied and indexed, a key is reserved by one attempt. An entry
- * commits only after the prefix that its leader had, so no committed log holds a key twice.
+ * commits only after the prefix that its leader had, so no committed log holds a key twice, unless it has expired.
  */
 public final class KeyRequests implements LeaderTask {
     private final ReplicaCore replica;
@@ -45,6 +45,7 @@ public final class KeyRequests implements LeaderTask {
     private final ProposalQueue proposals;
     private final GrowthFilter growth;
     private final AbsentKeyPolicy losses;
+    private final KeyTimeRules times;
     private final Map<KeyId, Attempt> reservations = new LinkedHashMap<>();
     private Reply.@Nullable Failure stopFailure;
 
@@ -64,6 +65,7 @@ public final class KeyRequests implements LeaderTask {
         index = replica.getKeyIndex();
         state = replica.getState();
         this.losses = losses;
+        times = new KeyTimeRules(replica, context, proposals);
     }
 
     public void append(
@@ -93,6 +95,11 @@ public final class KeyRequests implements LeaderTask {
     public Reply.@Nullable Failure findSenderFence(Command.Append append) {
         SessionId sender = KeyedBatch.findSender(append);
         return sender == null ? null : state.findFence(sender);
+    }
+
+    /** See {@link KeyTimeRules#findAbsenceRefusal}. It precedes the proposal of every absent key. */
+    Reply.@Nullable Failure findTimeRefusal(KeyId id, long createdAtMillis) {
+        return times.findAbsenceRefusal(id, createdAtMillis);
     }
 
     /** As {@link #storeLostKey(KeyId, Consumer)}, for the key of {@code append} in any spelling. */
@@ -168,7 +175,7 @@ public final class KeyRequests implements LeaderTask {
         Reply reply = search.findSpellingRefusal(lookup);
         reply = reply == null ? findReply(search, lookup, null, false) : reply;
         reply = reply == null ? findRecordKeyRefusal(key) : reply;
-        reply = reply == null ? losses.findLookupRefusal(search.id(), key) : reply;
+        reply = reply == null ? losses.findLookupRefusal(search.id(), search.getTimeMillis(), key) : reply;
         return reply == null ? new Reply.Done() : reply;
     }
 
@@ -178,14 +185,15 @@ public final class KeyRequests implements LeaderTask {
         if (command instanceof Command.StoreLostKey && lookup != KeyLookup.Missing.UNKNOWN) {
             return lookup == KeyLookup.Missing.ABSENT ? null : new Reply.Done();
         }
-        if (lookup == KeyLookup.Missing.EXPIRED || id.isExpired(state.getKeys().getHorizonMillis())) {
-            return KeyState.createExpiry(id);
+        Reply.Failure expiry = times.findExpiry(search, lookup);
+        if (expiry != null) {
+            return expiry;
         }
         if (lookup instanceof KeyLookup.Settled settled && settled.isLost()) {
             return losses.createLostKeyFailure(id);
         }
         if (lookup instanceof KeyLookup.Settled settled) {
-            return new Reply.Verdicts(false, List.of(createVerdict(settled, command)));
+            return new Reply.Verdicts(false, List.of(createVerdict(settled, search, command)));
         }
         if (lookup == KeyLookup.Missing.UNKNOWN) {
             return new Reply.Failure(
@@ -205,20 +213,24 @@ public final class KeyRequests implements LeaderTask {
                             + " has no verdict, but release 0.4.0 gave each spelling of a key its own request ID;"
                             + " pass the idempotency key with its account or record key instead");
         }
-        return losses.findRefusal(id, lookup, isReplay);
+        Reply.Failure refusal = findTimeRefusal(id, search.createdAtMillis());
+        return refusal == null ? losses.findRefusal(id, search.getTimeMillis(), lookup, isReplay) : refusal;
     }
 
     private Reply.@Nullable Failure findRecordKeyRefusal(@Nullable IdempotencyKey key) {
         return key == null ? null : state.findRecordKeyRefusal(key.recordKey());
     }
 
-    private static RecordVerdict createVerdict(KeyLookup.Settled settled, @Nullable Command command) {
+    private static RecordVerdict createVerdict(KeyLookup.Settled settled, KeySearch search, @Nullable Command command) {
         if (settled.isFence()) {
             return RecordVerdict.of(RecordVerdict.Status.NEVER);
         }
         if (command instanceof Command.Append append) {
             RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
-            if (batch.next() && !PayloadHash.matchesPayload(settled.payloadHash(), batch)) {
+            boolean hasOtherTime = settled.createdAtMillis() != KeyTimes.NO_TIME
+                    && search.createdAtMillis() != KeyTimes.NO_TIME
+                    && search.createdAtMillis() != settled.createdAtMillis();
+            if (hasOtherTime || (batch.next() && !PayloadHash.matchesPayload(settled.payloadHash(), batch))) {
                 return RecordVerdict.of(RecordVerdict.Status.PAYLOAD_MISMATCH);
             }
         }
@@ -321,14 +333,14 @@ public final class KeyRequests implements LeaderTask {
                     && failure.code() == ErrorCode.HISTORY_LOST
                     && losses.mayRepeatLatestOrphan(command);
             OptionalLong lossMillis = reply == null || needsStoredRefusal
-                    ? losses.findLossMillis(search.id(), command, isReplay)
+                    ? losses.findLossMillis(search.getTimeMillis(), command, isReplay)
                     : OptionalLong.empty();
             if (lossMillis.isPresent() && acceptedLossMillis.isEmpty()) {
                 replica.readMetadata(this::repeatLookup);
             } else if (lossMillis.isPresent() && lossMillis.getAsLong() > acceptedLossMillis.getAsLong()) {
                 refuseKey(lossMillis.getAsLong());
             } else if (reply == null) {
-                proposals.addAttempt(command, this);
+                proposals.addAttempt(times.toLoggedCommand(search, command), this);
                 replica.requestFlush();
             } else if (lookup instanceof KeyLookup.Settled settled
                     && (command instanceof Command.Append || !settled.lacksDigest())) {

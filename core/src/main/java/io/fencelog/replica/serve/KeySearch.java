@@ -3,6 +3,7 @@ package io.fencelog.replica.serve;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LookalikeKey;
 import io.fencelog.protocol.RecordBatch;
@@ -22,31 +23,44 @@ import org.jspecify.annotations.Nullable;
  * @param spellingIds what the index may hold, starting with the spelling as sent
  * @param provesAbsence false if the caller gave only a request ID, and the key may have another one
  * @param lookalikeKey null unless another spelling of the key may be another request
+ * @param createdAtMillis the time that the call states, or {@link KeyTimes#NO_TIME}
  */
 public record KeySearch(
         KeyId id,
         List<KeyId> spellingIds,
         boolean provesAbsence,
-        @Nullable LookalikeKey lookalikeKey) {
+        @Nullable LookalikeKey lookalikeKey,
+        long createdAtMillis) {
     public KeySearch(KeyId id, List<KeyId> spellingIds, boolean provesAbsence) {
-        this(id, spellingIds, provesAbsence, null);
+        this(id, spellingIds, provesAbsence, null, KeyTimes.NO_TIME);
     }
 
     static KeySearch of(KeyId id, @Nullable IdempotencyKey key, KeySpellings spellings) {
+        return of(id, key, spellings, key == null ? KeyTimes.NO_TIME : key.createdAtMillis());
+    }
+
+    private static KeySearch of(KeyId id, @Nullable IdempotencyKey key, KeySpellings spellings, long createdAtMillis) {
         return new KeySearch(
                 id,
                 key != null && spellings == KeySpellings.CASE_SENSITIVE_ENTRIES ? key.listSpellingIds() : List.of(id),
                 key != null || spellings == KeySpellings.NORMALIZED,
-                key == null ? null : LookalikeKey.parseKey(key.text()));
+                key == null ? null : LookalikeKey.parseKey(key.text()),
+                createdAtMillis);
     }
 
     public static KeySearch ofBatch(byte[] keyedBatch, KeySpellings spellings) {
         RecordBatch batch = new RecordBatch().wrap(keyedBatch, 0);
         batch.next();
         KeyId id = KeyId.of(batch);
+        long createdAtMillis = KeyedBatch.getCreatedAtMillis(batch, keyedBatch.length);
         return spellings == KeySpellings.CASE_SENSITIVE_ENTRIES
-                ? of(id, KeyedBatch.decodeKey(batch), spellings)
-                : new KeySearch(id, List.of(id), true, LookalikeKey.findInRecord(batch));
+                ? of(id, KeyedBatch.decodeKey(batch), spellings, createdAtMillis)
+                : new KeySearch(id, List.of(id), true, LookalikeKey.findInRecord(batch), createdAtMillis);
+    }
+
+    /** Returns the earlier of the time in the key and {@link #createdAtMillis}, or {@link KeyTimes#NO_TIME}. */
+    long getTimeMillis() {
+        return KeyTimes.selectEarlierTime(id.timeMillis(), createdAtMillis);
     }
 
     /** Returns a refusal if {@code lookup} is the verdict of a record that may belong to another request, or null. */

@@ -8,6 +8,7 @@ import io.fencelog.protocol.Reply;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /** The {@link KeyState}, and the points at which the rules for letter case changed. */
 final class KeySection implements StateSection {
@@ -53,6 +54,7 @@ final class KeySection implements StateSection {
         }
         if (versions.hasFormat(ReplicatedFormat.V5)) {
             format5Offset = input.readLong();
+            keys.getTimes().restore(input);
         }
     }
 
@@ -65,6 +67,11 @@ final class KeySection implements StateSection {
     public void addCommands(CommandTable commands) {
         commands.add(Command.ExpireKeys.class, keys::expireKeys);
         commands.add(Command.StoreKey.class, keys::storeKey);
+        commands.add(Command.StoreTimedKey.class, keys::storeTimedKey);
+        commands.add(Command.FenceKey.class, fence -> keys.fenceKey(fence, position.getTimestampMillis()));
+        commands.add(
+                Command.RequireKeyTime.class,
+                command -> keys.getTimes().setRequirement(command, position.getEndOffset()));
         commands.add(Command.StoreLostKey.class, command -> keys.storeLostKey(command.id()));
         commands.add(Command.AdvanceSpellingScan.class, keys::advanceSpellingScan);
         // The leader then fills the gaps of its key index, which is no part of this state.
@@ -84,7 +91,10 @@ final class KeySection implements StateSection {
 
     private long[] getFields() {
         if (versions.hasFormat(ReplicatedFormat.V5)) {
-            return new long[] {caseSensitiveKeyCount, format5Offset};
+            return LongStream.concat(
+                            LongStream.of(caseSensitiveKeyCount, format5Offset),
+                            keys.getTimes().getFields())
+                    .toArray();
         }
         return normalizesKeys() ? new long[] {caseSensitiveKeyCount} : new long[0];
     }

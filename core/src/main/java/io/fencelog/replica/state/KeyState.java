@@ -6,15 +6,17 @@ import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
+import io.fencelog.storage.keys.KeyBuffer;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
 import java.io.DataInput;
 import java.io.IOException;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * does not look keys up: a leader proposes a record or a fence only for a key that is absent.
  */
 public final class KeyState {
-    private final List<SettledKey> unindexedKeys = new ArrayList<>();
+    private final KeyBuffer unindexedKeys = new KeyBuffer();
+    private final KeyTimeState times = new KeyTimeState();
     private long count;
     private long contentHash;
     private long clockMillis;
@@ -39,8 +42,6 @@ public final class KeyState {
 
     /** See {@link Command.OpenShard}. Unless it is 0, a snapshot has it, and the complement of {@link #retentionMillis}. */
     private long newKeysSinceMillis;
-
-    private record SettledKey(KeyId id, KeyLookup.Settled verdict) {}
 
     /** Returns the number of keys that were ever settled, which is the ordinal of the next one. */
     public long getCount() {
@@ -65,6 +66,10 @@ public final class KeyState {
         return horizonMillis;
     }
 
+    public KeyTimeState getTimes() {
+        return times;
+    }
+
     /** See {@link Command.AdvanceSpellingScan}. */
     public long getSpellingScanIndex() {
         return spellingScanIndex;
@@ -77,10 +82,8 @@ public final class KeyState {
     /** Passes on what was applied since the last call. It precedes every reply and lookup that follows those entries. */
     public void updateIndex(KeyIndex index) {
         index.setHorizonMillis(horizonMillis);
-        if (!unindexedKeys.isEmpty()) {
-            unindexedKeys.forEach(key -> index.addKey(key.id, key.verdict));
-            unindexedKeys.clear();
-        }
+        index.addKeys(unindexedKeys);
+        unindexedKeys.clear();
     }
 
     /** Replaces {@link #updateIndex} in a copy of the state that has no index. */
@@ -88,16 +91,22 @@ public final class KeyState {
         unindexedKeys.clear();
     }
 
-    /** Returns {@code KEY_EXPIRED} if {@code id} is below the horizon, or null. */
-    public Reply.@Nullable Failure findExpiry(KeyId id) {
-        return id.isExpired(horizonMillis) ? createExpiry(id) : null;
+    /** Returns {@code KEY_EXPIRED} if the time of an absent key is below the horizon, or null. */
+    Reply.@Nullable Failure findExpiry(long timeMillis) {
+        return KeyTimes.isExpired(timeMillis, horizonMillis) ? createExpiry(timeMillis) : null;
     }
 
-    public static Reply.Failure createExpiry(KeyId id) {
+    public static Reply.Failure createExpiry(long timeMillis) {
         return new Reply.Failure(
                 ErrorCode.KEY_EXPIRED,
-                "the idempotency key reads as a ULID or UUIDv7 with time=%s, which is older than idempotencyKeyRetentionMillis; it may have committed, and cannot commit now"
-                        .formatted(Instant.ofEpochMilli(id.timeMillis())));
+                describeTime(timeMillis)
+                        + ", which is older than idempotencyKeyRetentionMillis; it may have committed, and cannot commit now");
+    }
+
+    /** Begins the message of a refusal that a key's time causes. */
+    public static String describeTime(long timeMillis) {
+        return "the idempotency key has time=%s, from createdAtMillis or because it reads as a ULID or UUIDv7"
+                .formatted(Instant.ofEpochMilli(timeMillis));
     }
 
     /**
@@ -117,18 +126,18 @@ public final class KeyState {
     }
 
     /**
-     * Returns {@code HISTORY_LOST} if the time in the absent key {@code id} shows that the lost history may have settled or
+     * Returns {@code HISTORY_LOST} if the time of an absent key shows that the lost history may have settled or
      * expired it, or null.
      */
-    public Reply.@Nullable Failure findPossibleLoss(KeyId id, long lostGeneration, long recoveryMillis) {
+    public Reply.@Nullable Failure findPossibleLoss(long timeMillis, long lostGeneration, long recoveryMillis) {
         long minTimeMillis = newKeysSinceMillis == 0 ? recoveryMillis : newKeysSinceMillis;
-        if (lostGeneration == 0 || !id.hasTime() || id.timeMillis() >= minTimeMillis) {
+        if (lostGeneration == 0 || timeMillis == KeyTimes.NO_TIME || timeMillis >= minTimeMillis) {
             return null;
         }
         return new Reply.Failure(
                 ErrorCode.HISTORY_LOST,
-                "the idempotency key reads as a ULID or UUIDv7 with time=%s, and the shard may have lost requests from before %s; it has no verdict until an administrator replays it, or runs `fencelog keys reconcile --new-keys-since`"
-                        .formatted(Instant.ofEpochMilli(id.timeMillis()), Instant.ofEpochMilli(minTimeMillis)));
+                "%s, and the shard may have lost requests from before %s; it has no verdict until an administrator replays it, or runs `fencelog keys reconcile --new-keys-since`"
+                        .formatted(describeTime(timeMillis), Instant.ofEpochMilli(minTimeMillis)));
     }
 
     /** Returns a refusal if the applied {@link Command.OpenShard} with {@code timeMillis} has left an earlier time in effect, or null. */
@@ -149,18 +158,46 @@ public final class KeyState {
         }
     }
 
-    void settleKey(KeyId id, KeyLookup.Settled verdict) {
-        unindexedKeys.add(new SettledKey(id, verdict));
-        contentHash = extendIdHash(contentHash, id);
+    /** Settles the key of the current record of {@code batch} without allocation. See {@link KeyBuffer#addRecord}. */
+    void settleRecord(
+            RecordBatch batch,
+            int formatVersion,
+            long offset,
+            byte[] results,
+            int resultIndex,
+            long createdAtMillis,
+            long expiryMillis) {
+        unindexedKeys.addRecord(batch, formatVersion, offset, results, resultIndex, createdAtMillis, expiryMillis);
+        countKey(KeyId.getTimeMillis(batch), KeyId.getLowBits(batch), createdAtMillis, expiryMillis);
+    }
+
+    private void settleKey(KeyId id, KeyLookup.Settled verdict) {
+        unindexedKeys.addVerdict(id, verdict);
+        countKey(id.timeMillis(), id.lowBits(), verdict.createdAtMillis(), verdict.expiryMillis());
+    }
+
+    private void countKey(long idTimeMillis, long lowBits, long createdAtMillis, long expiryMillis) {
+        times.recordKey(idTimeMillis, createdAtMillis, expiryMillis);
+        contentHash = Hashing.combine(contentHash, lowBits);
         count++;
     }
 
+    /** The leader found the key absent while its time was valid, so never holds even if that time has expired since. */
+    Reply fenceKey(Command.FenceKey fence, long timestampMillis) {
+        settleKey(fence.id(), KeyTimeState.createVerdict(fence, timestampMillis));
+        return createNeverReply();
+    }
+
     Reply fenceKey(KeyId id) {
-        Reply expiry = findExpiry(id);
+        Reply expiry = findExpiry(id.timeMillis());
         if (expiry != null) {
             return expiry;
         }
         settleKey(id, KeyLookup.Settled.FENCE);
+        return createNeverReply();
+    }
+
+    private static Reply createNeverReply() {
         return new Reply.Verdicts(false, List.of(RecordVerdict.of(RecordVerdict.Status.NEVER)));
     }
 
@@ -173,8 +210,13 @@ public final class KeyState {
 
     Reply storeKey(Command.StoreKey command) {
         if (!command.id().isExpired(horizonMillis)) {
-            settleKey(command.id(), new KeyLookup.Settled(command.offset(), command.payloadHash(), command.result()));
+            settleKey(command.id(), KeyLookup.Settled.ofCommand(command));
         }
+        return new Reply.Done();
+    }
+
+    Reply storeTimedKey(Command.StoreTimedKey command) {
+        settleKey(command.verdict().id(), KeyLookup.Settled.ofCommand(command));
         return new Reply.Done();
     }
 

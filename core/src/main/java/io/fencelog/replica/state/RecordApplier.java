@@ -8,21 +8,21 @@ import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.AppliedEntry;
+import io.fencelog.protocol.AppliedRecordCursor;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
-import io.fencelog.protocol.Results;
 import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.messages.ShardMessages;
 import io.fencelog.storage.keys.KeyLookup;
-import io.fencelog.storage.keys.PayloadHash;
 import io.fencelog.storage.segment.SequenceRows;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -147,21 +147,16 @@ final class RecordApplier implements StateSection {
         long firstOffset = position.getEndOffset();
         int resultIndex = results.getLength();
         batch.wrap(command.getData(), command.getBodyIndex());
-        KeyId id = KeyId.isKeyEpoch(batch.getEpoch()) ? KeyId.of(batch) : null;
-        Reply refusal = id == null ? null : findKeyedApplyRefusal(id, command);
+        boolean isKeyed = KeyId.isKeyEpoch(batch.getEpoch());
+        Reply refusal = isKeyed ? findKeyedApplyRefusal(command) : null;
         boolean isDeferred = view.getEntrySentBytes() >= Outbox.MAX_SENT_BYTES_BEFORE_APPEND;
         int newCount = 0;
         if (refusal == null && !isDeferred) {
-            newCount = id == null ? sessions.commitBatch(batch) : 1;
+            newCount = isKeyed ? 1 : sessions.commitBatch(batch);
         }
         applyBatch(command, newCount, Outbox.MAX_SENT_BYTES_BEFORE_APPEND);
-        if (id != null && newCount > 0) {
-            keys.settleKey(
-                    id,
-                    new KeyLookup.Settled(
-                            position.getEndOffset() - 1,
-                            PayloadHash.computeHash(batch, versions.getFormatVersion()),
-                            Results.copyResult(results.getArray(), resultIndex)));
+        if (isKeyed && newCount > 0) {
+            settleKey(command, resultIndex);
         }
         if (replies != null && (isDeferred || position.getEndOffset() - firstOffset < newCount)) {
             replies.add(ShardState.DEFERRED);
@@ -174,7 +169,7 @@ final class RecordApplier implements StateSection {
     }
 
     /** Returns why the keyed record of {@link #batch} is skipped, which settles nothing, or null. */
-    private @Nullable Reply findKeyedApplyRefusal(KeyId id, CommandCursor command) {
+    private @Nullable Reply findKeyedApplyRefusal(CommandCursor command) {
         batch.next();
         int senderIndex = KeyedBatch.findSenderIndex(batch, command.getBodyIndex() + command.getBodyLength());
         if (versions.hasFormat(ReplicatedFormat.V5)
@@ -182,7 +177,47 @@ final class RecordApplier implements StateSection {
                 && sessions.hasSenderEnded(command.getData(), senderIndex)) {
             return sessions.findFence(KeyedBatch.decodeSender(command.getData(), senderIndex));
         }
-        return keys.findExpiry(id);
+        return keys.findExpiry(KeyTimes.selectEarlierTime(KeyId.getTimeMillis(batch), getCreatedAtMillis(command)));
+    }
+
+    /** Follows the application of the keyed record at which {@link #batch} and {@link #view} are. */
+    private void settleKey(CommandCursor command, int resultIndex) {
+        long createdAtMillis = getCreatedAtMillis(command);
+        keys.settleRecord(
+                batch,
+                versions.getFormatVersion(),
+                view.getOffset(),
+                results.getArray(),
+                resultIndex,
+                createdAtMillis,
+                versions.hasFormat(ReplicatedFormat.V5)
+                        ? computeExpiryMillis(batch, createdAtMillis)
+                        : KeyTimes.NO_TIME);
+    }
+
+    /** Returns {@code verdict} with the times that apply gave it. {@code records} is at its record, which format 5 has applied. */
+    KeyLookup.Settled addKeyTimes(KeyLookup.Settled verdict, AppliedRecordCursor records, int machineVersion) {
+        view.setContext(records.getBatch().getArray(), records.getTimestampMillis(), machineVersion);
+        view.setRecord(records.getOffset(), records.getBatch());
+        long createdAtMillis = records.getCreatedAtMillis();
+        return verdict.withTimes(createdAtMillis, computeExpiryMillis(records.getBatch(), createdAtMillis));
+    }
+
+    /** {@link #view} is at the current record of {@code record}. */
+    private long computeExpiryMillis(RecordBatch record, long createdAtMillis) {
+        return keys.getTimes()
+                .computeExpiryMillis(
+                        KeyId.getTimeMillis(record),
+                        createdAtMillis,
+                        view.getOffset(),
+                        view.getTimestampMillis(),
+                        machine.getKeyDeadlineMillis(view));
+    }
+
+    private long getCreatedAtMillis(CommandCursor command) {
+        return versions.hasFormat(ReplicatedFormat.V5)
+                ? KeyedBatch.getCreatedAtMillis(batch, command.getBodyIndex() + command.getBodyLength())
+                : KeyTimes.NO_TIME;
     }
 
     /** Applies the last {@code newCount} records of a batch until the entry has sent {@code maxSentBytes}, and skips the others. */
@@ -266,7 +301,11 @@ final class RecordApplier implements StateSection {
                 String key =
                         machine.findPrerequisiteKey(view.setRecord(-1, batch)).orElse(null);
                 if (key != null) {
-                    consumer.accept(new IdempotencyKey(view.copyKey(), Limits.checkIdempotencyKey(key)), index);
+                    long createdAtMillis = Limits.checkKeyTime(
+                            "createdAtMillis of the prerequisite", machine.getPrerequisiteCreatedAtMillis(view));
+                    consumer.accept(
+                            new IdempotencyKey(view.copyKey(), Limits.checkIdempotencyKey(key), createdAtMillis),
+                            index);
                 }
             }
         });

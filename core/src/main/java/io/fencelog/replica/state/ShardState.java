@@ -24,6 +24,7 @@ import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.messages.ShardMessages;
+import io.fencelog.storage.keys.KeyLookup;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -381,9 +382,15 @@ public final class ShardState {
         return keySection.getCaseSensitiveKeyCount();
     }
 
-    /** Returns the end of the records that a format before 5 has applied. */
-    public long getFormat5Offset() {
-        return keySection.getFormat5Offset();
+    /** Returns the verdict that applying the current record of {@code records} gave to its idempotency key. */
+    public KeyLookup.Settled createKeyVerdict(AppliedRecordCursor records) {
+        long format5Offset = keySection.getFormat5Offset();
+        KeyLookup.Settled verdict =
+                KeyLookup.Settled.ofRecord(records, machineVersions.getStartOffset(), format5Offset);
+        return records.getOffset() < format5Offset
+                ? verdict
+                : recordApplier.addKeyTimes(
+                        verdict, records, machineVersions.findVersion(records.getOffset(), getMachineVersion()));
     }
 
     public KeySpellings getKeySpellings() {

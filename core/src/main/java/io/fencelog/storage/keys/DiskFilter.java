@@ -1,6 +1,5 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.FileSource;
@@ -49,9 +48,9 @@ record DiskFilter(FileName name, long seed, int blockCount, long keyCount, long 
     }
 
     /** Tests an ID without a time. {@code page} is a buffer of one page. Blocks. */
-    boolean mayContain(DiskFile file, KeyId id, ByteBuffer page) throws IOException {
-        int block = KeyFilter.selectOrderedBlock(id.highBits(), blockCount);
+    boolean mayContain(DiskFile file, byte[] id, ByteBuffer page) throws IOException {
+        int block = KeyFilter.selectOrderedBlock(KeyEntries.getHighBits(id, 0), blockCount);
         RunPages.readPages(file, name.getFileId(), block / KeyFilter.BLOCKS_PER_PAGE, page.clear());
-        return KeyFilter.mayContain(page, block % KeyFilter.BLOCKS_PER_PAGE, KeyEntries.hashId(id, seed));
+        return KeyFilter.mayContain(page, block % KeyFilter.BLOCKS_PER_PAGE, KeyEntries.hashId(id, 0, seed));
     }
 }

@@ -73,8 +73,8 @@ public final class KeyCollector {
     /** Gives each denied ordinal the verdict {@link KeyLookup.Settled#LOST}, and the ID at its position in {@code ids}. */
     public void markDeniedKeysAsLost(List<KeyId> ids) {
         isDenied.stream().filter(index -> !hasId.get(index)).forEach(index -> {
-            byte[] entry = new byte[KeyEntries.computeLength(KeyLookup.Settled.LOST)];
-            KeyEntries.putEntry(entry, 0, ids.get(index), fromOrdinal + index, KeyLookup.Settled.LOST);
+            byte[] entry = KeyEntries.encodeEntry(ids.get(index), KeyLookup.Settled.LOST);
+            KeyEntries.putOrdinal(entry, 0, fromOrdinal + index);
             addEntry(entry);
         });
     }

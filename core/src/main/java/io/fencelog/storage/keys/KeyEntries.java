@@ -2,6 +2,7 @@ package io.fencelog.storage.keys;
 
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.raft.BinarySearch;
 import java.io.ByteArrayOutputStream;
@@ -16,27 +17,37 @@ import java.util.function.IntPredicate;
  * int48 ordinal, int48 offset (-1: fence, -2: lost), 6 bytes of payloadHash, int16 tailLength, tail          (little-endian)
  * </pre>
  *
- * The tail is the result. If bit 15 of {@code tailLength} is set, the other 10 bytes of the payload hash precede it, or 14
- * if bit 13 is set too.
+ * The tail ends with the result. If bit 15 of {@code tailLength} is set, the other 10 bytes of the payload hash precede it, or 14
+ * if bit 13 is set too. If bit 14 is set, the tail starts with int48 createdAtMillis and int48 expiryMillis.
  */
 final class KeyEntries {
     static final int ID_BYTES = 22;
     static final int FIXED_BYTES = 42;
     static final int DIGIT_COUNT = 6;
 
+    /** What {@link #getExpiryMillis} returns for an entry that never expires. */
+    static final long NO_EXPIRY = Long.MAX_VALUE;
+
+    /** The longest entry without its result. */
+    static final int MAX_HEADER_BYTES =
+            FIXED_BYTES + 12 + PayloadHash.SPELLED_DIGEST_BYTES - PayloadHash.CHECKSUM_BYTES;
+
+    private static final int INT48_BYTES = 6;
+    private static final int TIMES_BYTES = 2 * INT48_BYTES;
     private static final int HIGH_FIELD = 6;
     private static final int LOW_FIELD = 14;
     private static final int OFFSET_FIELD = 28;
     private static final int PAYLOAD_HASH_FIELD = 34;
     private static final int TAIL_LENGTH_FIELD = 40;
     private static final int DIGEST_FLAG = 1 << 15;
+    private static final int TIMES_FLAG = 1 << 14;
     private static final int SPELLING_FLAG = 1 << 13;
 
     private KeyEntries() {}
 
     static byte[] encodeId(KeyId id) {
         byte[] bytes = new byte[ID_BYTES];
-        putId(bytes, 0, id);
+        putId(bytes, 0, id.timeMillis(), id.highBits(), id.lowBits());
         return bytes;
     }
 
@@ -47,41 +58,88 @@ final class KeyEntries {
                 LittleEndian.getLong(array, index + LOW_FIELD));
     }
 
-    /** Writes the fields in ascending order, so that each overwrites the two excess bytes of its predecessor. */
-    static void putEntry(byte[] array, int index, KeyId id, long ordinal, KeyLookup.Settled verdict) {
-        putId(array, index, id);
-        LittleEndian.putLong(array, index + ID_BYTES, ordinal);
-        LittleEndian.putLong(array, index + OFFSET_FIELD, verdict.offset());
-        byte[] hash = verdict.payloadHash();
-        int hashTailBytes = hash.length - PayloadHash.CHECKSUM_BYTES;
-        int tailLength = hashTailBytes + verdict.result().length;
+    /** Begins an entry. {@link #putVerdict} and then {@link #putResult} complete it. */
+    static void putId(byte[] array, int index, long timeMillis, long highBits, long lowBits) {
+        putInt48(array, index, timeMillis);
+        LittleEndian.putLong(array, index + HIGH_FIELD, highBits);
+        LittleEndian.putLong(array, index + LOW_FIELD, lowBits);
+    }
+
+    static void putOrdinal(byte[] array, int index, long ordinal) {
+        putInt48(array, index + ID_BYTES, ordinal);
+    }
+
+    /** Takes the first {@code hashLength} bytes of {@code hash}. See {@link KeyLookup.Settled} for the other parameters. */
+    static void putVerdict(
+            byte[] array,
+            int index,
+            long offset,
+            byte[] hash,
+            int hashLength,
+            long createdAtMillis,
+            long expiryMillis) {
+        putInt48(array, index + OFFSET_FIELD, offset);
         System.arraycopy(hash, 0, array, index + PAYLOAD_HASH_FIELD, PayloadHash.CHECKSUM_BYTES);
-        int flags =
-                (hashTailBytes > 0 ? DIGEST_FLAG : 0) | (hash.length > PayloadHash.DIGEST_BYTES ? SPELLING_FLAG : 0);
-        LittleEndian.putShort(array, index + TAIL_LENGTH_FIELD, (short) (tailLength | flags));
-        System.arraycopy(hash, PayloadHash.CHECKSUM_BYTES, array, index + FIXED_BYTES, hashTailBytes);
-        System.arraycopy(verdict.result(), 0, array, index + FIXED_BYTES + hashTailBytes, verdict.result().length);
+        int hashTailBytes = hashLength - PayloadHash.CHECKSUM_BYTES;
+        int flags = (hashTailBytes > 0 ? DIGEST_FLAG : 0) | (hashLength > PayloadHash.DIGEST_BYTES ? SPELLING_FLAG : 0);
+        int timesBytes = 0;
+        if (createdAtMillis != KeyTimes.NO_TIME || expiryMillis != KeyTimes.NO_TIME) {
+            flags |= TIMES_FLAG;
+            timesBytes = TIMES_BYTES;
+            putInt48(array, index + FIXED_BYTES, createdAtMillis);
+            putInt48(array, index + FIXED_BYTES + INT48_BYTES, expiryMillis);
+        }
+        System.arraycopy(hash, PayloadHash.CHECKSUM_BYTES, array, index + FIXED_BYTES + timesBytes, hashTailBytes);
+        LittleEndian.putShort(array, index + TAIL_LENGTH_FIELD, (short) (flags | (timesBytes + hashTailBytes)));
+    }
+
+    static void putResult(byte[] array, int index, byte[] source, int resultIndex, int resultLength) {
+        System.arraycopy(source, resultIndex, array, index + getLength(array, index), resultLength);
+        LittleEndian.putShort(array, index + TAIL_LENGTH_FIELD, (short) (getFlags(array, index) + resultLength));
+    }
+
+    /** Returns an entry with the ordinal 0. */
+    static byte[] encodeEntry(KeyId id, KeyLookup.Settled verdict) {
+        byte[] entry = new byte[MAX_HEADER_BYTES + verdict.result().length];
+        byte[] hash = verdict.payloadHash();
+        putId(entry, 0, id.timeMillis(), id.highBits(), id.lowBits());
+        putVerdict(entry, 0, verdict.offset(), hash, hash.length, verdict.createdAtMillis(), verdict.expiryMillis());
+        putResult(entry, 0, verdict.result(), 0, verdict.result().length);
+        return Arrays.copyOf(entry, getLength(entry, 0));
     }
 
     static KeyLookup.Settled decodeVerdict(byte[] array, int index) {
-        int flags = LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD);
+        int flags = getFlags(array, index);
+        boolean hasTimes = (flags & TIMES_FLAG) != 0;
         int digestBytes = (flags & SPELLING_FLAG) != 0 ? PayloadHash.SPELLED_DIGEST_BYTES : PayloadHash.DIGEST_BYTES;
         byte[] hash = new byte[(flags & DIGEST_FLAG) != 0 ? digestBytes : PayloadHash.CHECKSUM_BYTES];
         int hashTailBytes = hash.length - PayloadHash.CHECKSUM_BYTES;
+        int hashTailIndex = index + FIXED_BYTES + (hasTimes ? TIMES_BYTES : 0);
         System.arraycopy(array, index + PAYLOAD_HASH_FIELD, hash, 0, PayloadHash.CHECKSUM_BYTES);
-        System.arraycopy(array, index + FIXED_BYTES, hash, PayloadHash.CHECKSUM_BYTES, hashTailBytes);
+        System.arraycopy(array, hashTailIndex, hash, PayloadHash.CHECKSUM_BYTES, hashTailBytes);
         return new KeyLookup.Settled(
                 getInt48(array, index + OFFSET_FIELD),
                 hash,
-                Arrays.copyOfRange(array, index + FIXED_BYTES + hashTailBytes, index + getLength(array, index)));
+                Arrays.copyOfRange(array, hashTailIndex + hashTailBytes, index + getLength(array, index)),
+                hasTimes ? getInt48(array, index + FIXED_BYTES) : KeyTimes.NO_TIME,
+                getStoredExpiryMillis(array, index));
     }
 
-    static int computeLength(KeyLookup.Settled verdict) {
-        return FIXED_BYTES + verdict.payloadHash().length - PayloadHash.CHECKSUM_BYTES + verdict.result().length;
+    /** Returns {@link KeyLookup.Settled#expiryMillis}. */
+    static long getStoredExpiryMillis(byte[] array, int index) {
+        return (getFlags(array, index) & TIMES_FLAG) == 0
+                ? KeyTimes.NO_TIME
+                : getInt48(array, index + FIXED_BYTES + INT48_BYTES);
+    }
+
+    /** Returns the highest horizon at which the entry must be kept: its stored expiry, the time in its ID, or {@link #NO_EXPIRY}. */
+    static long getExpiryMillis(byte[] array, int index) {
+        long expiryMillis = Math.max(getStoredExpiryMillis(array, index), getTimeMillis(array, index));
+        return expiryMillis == KeyTimes.NO_TIME ? NO_EXPIRY : expiryMillis;
     }
 
     static int getLength(byte[] array, int index) {
-        return FIXED_BYTES + (LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD) & (SPELLING_FLAG - 1));
+        return FIXED_BYTES + (getFlags(array, index) & (SPELLING_FLAG - 1));
     }
 
     static long getTimeMillis(byte[] array, int index) {
@@ -92,10 +150,11 @@ final class KeyEntries {
         return LittleEndian.getLong(array, index + HIGH_FIELD);
     }
 
-    static boolean hasId(byte[] array, int index, KeyId id) {
-        return getHighBits(array, index) == id.highBits()
-                && LittleEndian.getLong(array, index + LOW_FIELD) == id.lowBits()
-                && getTimeMillis(array, index) == id.timeMillis();
+    static boolean haveSameId(byte[] left, int leftIndex, byte[] right, int rightIndex) {
+        return getHighBits(left, leftIndex) == getHighBits(right, rightIndex)
+                && LittleEndian.getLong(left, leftIndex + LOW_FIELD)
+                        == LittleEndian.getLong(right, rightIndex + LOW_FIELD)
+                && getTimeMillis(left, leftIndex) == getTimeMillis(right, rightIndex);
     }
 
     static long getOrdinal(byte[] array, int index) {
@@ -121,15 +180,9 @@ final class KeyEntries {
 
     /** Callers choose the IDs, but do not know {@code seed}. */
     static long hashId(byte[] array, int index, long seed) {
-        return hashFields(
-                getTimeMillis(array, index),
-                getHighBits(array, index),
-                LittleEndian.getLong(array, index + LOW_FIELD),
-                seed);
-    }
-
-    static long hashId(KeyId id, long seed) {
-        return hashFields(id.timeMillis(), id.highBits(), id.lowBits(), seed);
+        long hash = Hashing.mix(seed ^ getHighBits(array, index));
+        hash = Hashing.mix(hash ^ LittleEndian.getLong(array, index + LOW_FIELD));
+        return Hashing.mix(hash ^ getTimeMillis(array, index));
     }
 
     /** Returns the first of {@code rowCount} sorted rows that starts with {@code id} or a higher one, or {@code rowCount}. */
@@ -148,17 +201,17 @@ final class KeyEntries {
         return selected.toByteArray();
     }
 
-    private static long hashFields(long timeMillis, long highBits, long lowBits, long seed) {
-        return Hashing.mix(Hashing.mix(Hashing.mix(seed ^ highBits) ^ lowBits) ^ timeMillis);
+    private static int getFlags(byte[] array, int index) {
+        return LittleEndian.getShort(array, index + TAIL_LENGTH_FIELD);
     }
 
-    private static void putId(byte[] array, int index, KeyId id) {
-        LittleEndian.putLong(array, index, id.timeMillis());
-        LittleEndian.putLong(array, index + HIGH_FIELD, id.highBits());
-        LittleEndian.putLong(array, index + LOW_FIELD, id.lowBits());
+    private static void putInt48(byte[] array, int index, long value) {
+        LittleEndian.putInt(array, index, (int) value);
+        LittleEndian.putShort(array, index + Integer.BYTES, (short) (value >> Integer.SIZE));
     }
 
     private static long getInt48(byte[] array, int index) {
-        return (LittleEndian.getLong(array, index) << Short.SIZE) >> Short.SIZE;
+        return Integer.toUnsignedLong(LittleEndian.getInt(array, index))
+                | ((long) (short) LittleEndian.getShort(array, index + Integer.BYTES) << Integer.SIZE);
     }
 }

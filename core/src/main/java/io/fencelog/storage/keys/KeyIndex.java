@@ -2,6 +2,7 @@ package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts of one replica's idempotency keys. The log gives each key an ordinal, and a snapshot holds only their count.
@@ -35,7 +37,6 @@ public final class KeyIndex {
     private boolean isRestored = true;
     private long keyCount;
     private long snapshotKeyCount;
-    private long horizonMillis;
 
     /** Not 0 while a run or a job of {@link #storeKeysAhead} may exist. */
     private long aheadEndOrdinal;
@@ -77,8 +78,19 @@ public final class KeyIndex {
 
     /** Adds the key with the next ordinal. Every later lookup finds it. */
     public void addKey(KeyId id, KeyLookup.Settled verdict) {
+        addEntry(KeyEntries.encodeEntry(id, verdict), 0);
+    }
+
+    /** As {@link #addKey}, for each key of {@code buffer}. */
+    public void addKeys(KeyBuffer buffer) {
+        for (int index = 0; index < buffer.length; index += KeyEntries.getLength(buffer.entries, index)) {
+            addEntry(buffer.entries, index);
+        }
+    }
+
+    private void addEntry(byte[] entries, int index) {
         deleteKeysAhead();
-        if (!tables.addEntry(keyCount++, id, verdict)) {
+        if (!tables.addEntry(keyCount++, entries, index)) {
             return;
         }
         if (!isReplaying) {
@@ -129,7 +141,12 @@ public final class KeyIndex {
 
     /** Takes an applied horizon, below which keys may be dropped. */
     public void setHorizonMillis(long newHorizonMillis) {
-        horizonMillis = newHorizonMillis;
+        runs.horizonMillis = newHorizonMillis;
+    }
+
+    /** Returns the time below which an entry may be missing. After a restore, that of a run can exceed the applied horizon. */
+    public long getHorizonMillis() {
+        return Math.max(runs.horizonMillis, runs.getSearchView().horizonMillis);
     }
 
     /** Sets whether a leader has restored the abandoned keys that the stored entries show. */
@@ -142,30 +159,44 @@ public final class KeyIndex {
         return !isRestored && hasAbandonedKeys();
     }
 
-    /**
-     * Answers for the keys that were added before this call. {@code callback} runs at once unless a file must be read. Such
-     * lookups are batched, and start with {@link KeyIndexes#startSearches} at the latest.
-     */
+    /** As {@link #lookUpKey(long, long, long, KeyLookup.Listener, int)}. {@code callback} runs at once unless a file must be read. */
     public void lookUpKey(KeyId id, Consumer<KeyLookup> callback) {
+        KeyLookup answer =
+                lookUpKey(id.timeMillis(), id.highBits(), id.lowBits(), (tag, lookup) -> callback.accept(lookup), 0);
+        if (answer != null) {
+            callback.accept(answer);
+        }
+    }
+
+    /**
+     * Answers for the keys that were added before this call, given the components of a {@link KeyId}. An entry that
+     * {@linkplain KeyLookup.Settled#isExpired has expired} counts as absent.
+     *
+     * @return null if a file must be read, in which case {@code listener} later receives {@code tag} and the answer. Such lookups
+     *     are batched, and start with {@link KeyIndexes#startSearches} at the latest
+     */
+    public @Nullable KeyLookup lookUpKey(
+            long timeMillis, long highBits, long lowBits, KeyLookup.Listener listener, int tag) {
+        byte[] id = node.lookupId;
+        KeyEntries.putId(id, 0, timeMillis, highBits, lowBits);
         SearchView view = runs.getSearchView();
         boolean passesMemoryFilter = view.passesMemoryFilter(id);
         KeyLookup verdict = tables.findVerdict(id);
         if (verdict != null) {
-            callback.accept(verdict);
-            return;
+            return verdict;
         }
         KeyLookup fallback = getGaps().isEmpty() ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
         runs.recordSearch();
-        if (id.isExpired(view.horizonMillis)) {
+        if (KeyTimes.isExpired(timeMillis, view.horizonMillis)) {
             fallback = KeyLookup.Missing.EXPIRED;
         } else if (!isRestored && view.lacksKeys) {
             fallback = KeyLookup.Missing.UNKNOWN;
         }
-        if (view.needsRead(id, passesMemoryFilter)) {
-            node.searcher.addSearch(view, id, passesMemoryFilter, fallback, callback);
-        } else {
-            callback.accept(fallback);
+        if (!view.needsRead(timeMillis, passesMemoryFilter)) {
+            return fallback;
         }
+        node.searcher.addSearch(new RunSearch(view, id.clone(), passesMemoryFilter, fallback, listener, tag));
+        return null;
     }
 
     /** Returns a cursor at the start of each missing range of ordinals, in order. Usually takes constant time. */
@@ -270,14 +301,10 @@ public final class KeyIndex {
         runs.close();
     }
 
-    long getHorizonMillis() {
-        return horizonMillis;
-    }
-
     /** Expiry keeps a run's ordinals, so unlike a merge it need not wait for a snapshot, which a full shard may never take. */
     List<KeyRun> selectMergeSources() {
         for (KeyRun run : runs.getRuns()) {
-            if (RunMerge.isExpiryDue(run, horizonMillis, node.isDiskFull(), node.getFreeBytes())) {
+            if (RunMerge.isExpiryDue(run, runs.horizonMillis, node.isDiskFull(), node.getFreeBytes())) {
                 return List.of(run);
             }
         }

@@ -34,6 +34,9 @@ public final class KeyIndexes {
     /** The size at which a memory table is flushed. */
     final long maxTableBytes;
 
+    /** The encoded ID of the lookup that is starting. */
+    final byte[] lookupId = new byte[KeyEntries.ID_BYTES];
+
     private final long tableBudgetBytes;
     private final FilterScheduler filterJobs;
     private final BooleanSupplier isDiskFull;
@@ -151,7 +154,7 @@ public final class KeyIndexes {
                 sources.stream().mapToLong(run -> run.endOrdinal).max().orElseThrow();
         RunJob job = runs.startJob(
                 sources.get(0).fromOrdinal, endOrdinal, merged -> runs.filters.recordMergedRun(sources, merged));
-        continueMerge(runs, job, new RunMerge(context, runs, sources, index.getHorizonMillis()));
+        continueMerge(runs, job, new RunMerge(context, runs, sources, runs.horizonMillis));
     }
 
     /** A merge uses the disk reserve only to delete expired keys. */

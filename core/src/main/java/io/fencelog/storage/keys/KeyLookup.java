@@ -1,6 +1,9 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.AppliedRecordCursor;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.ReplicatedFormat;
 
 /** What an index knows about one key. */
@@ -17,12 +20,55 @@ public sealed interface KeyLookup {
         UNKNOWN
     }
 
-    /** The verdict of a key: its record's offset, {@link PayloadHash} and result, a fence, or a loss. */
-    record Settled(long offset, byte[] payloadHash, byte[] result) implements KeyLookup {
+    /** Receives the answers of lookups that needed a read. */
+    @FunctionalInterface
+    interface Listener {
+        /** {@code tag} is the number that the caller gave to the lookup. */
+        void onLookup(int tag, KeyLookup lookup);
+    }
+
+    /**
+     * The verdict of a key: its record's offset, {@link PayloadHash} and result, a fence, or a loss.
+     *
+     * @param createdAtMillis the time that the record states, or {@link KeyTimes#NO_TIME}
+     * @param expiryMillis the key counts as absent once the horizon exceeds this. With {@link KeyTimes#NO_TIME}, only the time in its
+     *     ID can expire it
+     */
+    record Settled(long offset, byte[] payloadHash, byte[] result, long createdAtMillis, long expiryMillis)
+            implements KeyLookup {
         public static final Settled FENCE = new Settled(-1, new byte[PayloadHash.CHECKSUM_BYTES], new byte[0]);
 
         /** The record was lost with the shard's history, after another shard had applied its message. */
         public static final Settled LOST = new Settled(-2, new byte[PayloadHash.CHECKSUM_BYTES], new byte[0]);
+
+        public Settled(long offset, byte[] payloadHash, byte[] result) {
+            this(offset, payloadHash, result, KeyTimes.NO_TIME, KeyTimes.NO_TIME);
+        }
+
+        public static Settled ofCommand(Command.StoreKey command) {
+            return new Settled(command.offset(), command.payloadHash(), command.result());
+        }
+
+        public static Settled ofCommand(Command.StoreTimedKey command) {
+            return ofCommand(command.verdict()).withTimes(command.createdAtMillis(), command.expiryMillis());
+        }
+
+        /** Returns the command that stores this verdict for {@code id}. */
+        public Command toCommand(KeyId id) {
+            Command.StoreKey command = new Command.StoreKey(id, offset, payloadHash, result);
+            return createdAtMillis == KeyTimes.NO_TIME && expiryMillis == KeyTimes.NO_TIME
+                    ? command
+                    : new Command.StoreTimedKey(command, createdAtMillis, expiryMillis);
+        }
+
+        public Settled withTimes(long newCreatedAtMillis, long newExpiryMillis) {
+            return new Settled(offset, payloadHash, result, newCreatedAtMillis, newExpiryMillis);
+        }
+
+        /** Returns whether {@link #expiryMillis} is below {@code horizonMillis}. */
+        public boolean isExpired(long horizonMillis) {
+            return KeyTimes.isExpired(expiryMillis, horizonMillis);
+        }
 
         /** Returns whether this is a record's verdict with a {@link PayloadHash#computeChecksum}. */
         public boolean lacksDigest() {

@@ -1,11 +1,9 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Consumer;
 
 /**
  * Collects the lookups of all shards that need a read, and passes them to the {@link KeyReaders} in batches, so that the event
@@ -27,10 +25,8 @@ final class KeySearcher {
         readers = new KeyReaders(context, files, this::finishBatch);
     }
 
-    /** {@code callback} receives {@code fallback} if every page that it needs is intact, and none has the key. */
-    void addSearch(
-            SearchView view, KeyId id, boolean passesMemoryFilter, KeyLookup fallback, Consumer<KeyLookup> callback) {
-        openBatch.addSearch(new RunSearch(view, id, passesMemoryFilter, fallback, callback));
+    void addSearch(RunSearch search) {
+        openBatch.addSearch(search);
         if (openBatch.isFull()) {
             startSearches();
         }

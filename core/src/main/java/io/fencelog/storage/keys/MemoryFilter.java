@@ -1,6 +1,5 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,9 +50,9 @@ final class MemoryFilter {
     }
 
     /** The filter must have a block. */
-    boolean mayContain(KeyId id) {
-        int block = KeyFilter.selectOrderedBlock(id.highBits(), blockCount);
-        return KeyFilter.mayContain(getChunk(block), getBlockInChunk(block), KeyEntries.hashId(id, seed));
+    boolean mayContain(byte[] id) {
+        int block = KeyFilter.selectOrderedBlock(KeyEntries.getHighBits(id, 0), blockCount);
+        return KeyFilter.mayContain(getChunk(block), getBlockInChunk(block), KeyEntries.hashId(id, 0, seed));
     }
 
     /** Snapshot writer only. */

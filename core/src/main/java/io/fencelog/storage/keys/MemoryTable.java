@@ -1,6 +1,6 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +29,7 @@ final class MemoryTable {
     private int entryBytes;
     private int entryCount;
     private long maxTimeMillis;
+    private boolean hasStoredExpiry;
 
     /** Open addressing; a slot holds an entry's address plus one. The first lookup creates them, so followers have none. */
     private int[] slots = new int[0];
@@ -40,27 +41,30 @@ final class MemoryTable {
                 Long.highestOneBit(Math.max(MIN_CHUNK_BYTES, maxTableBytes / CHUNKS_PER_FULL_TABLE)));
     }
 
-    void addEntry(KeyId id, KeyLookup.Settled verdict) {
-        int length = KeyEntries.computeLength(verdict);
+    /** Copies the entry at {@code index} of {@code entries}, and gives it the next ordinal. */
+    void addEntry(byte[] entries, int index) {
+        int length = KeyEntries.getLength(entries, index);
         if (chunkCount == 0 || chunkEnds[chunkCount - 1] + length > chunkCount << chunkShift) {
             addChunk();
         }
         int address = chunkEnds[chunkCount - 1];
-        KeyEntries.putEntry(getChunk(address), getIndex(address), id, getEndOrdinal(), verdict);
+        System.arraycopy(entries, index, getChunk(address), getIndex(address), length);
+        KeyEntries.putOrdinal(getChunk(address), getIndex(address), getEndOrdinal());
         chunkEnds[chunkCount - 1] += length;
         entryBytes += length;
         entryCount++;
-        maxTimeMillis = Math.max(maxTimeMillis, id.timeMillis());
+        maxTimeMillis = Math.max(maxTimeMillis, KeyEntries.getTimeMillis(entries, index));
+        hasStoredExpiry |= KeyEntries.getStoredExpiryMillis(entries, index) != KeyTimes.NO_TIME;
         if (2 * entryCount < slots.length) {
-            slots[findSlot(id)] = address + 1;
+            slots[findSlot(entries, index)] = address + 1;
         }
     }
 
-    KeyLookup.@Nullable Settled findVerdict(KeyId id) {
+    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
         if (2 * entryCount >= slots.length) {
             createSlots();
         }
-        int address = slots[findSlot(id)] - 1;
+        int address = slots[findSlot(id, 0)] - 1;
         return address < 0 ? null : KeyEntries.decodeVerdict(getChunk(address), getIndex(address));
     }
 
@@ -81,7 +85,11 @@ final class MemoryTable {
     }
 
     /** Also adds the keys to {@code filter}. Of the entries with one ID, only that with the highest ordinal is written. */
-    void writeTo(RunWriter writer, @Nullable MemoryFilter filter) throws IOException {
+    void writeTo(RunWriter writer, @Nullable MemoryFilter filter, long horizonMillis) throws IOException {
+        if (hasStoredExpiry) {
+            // An expired key may be here twice. Without a horizon, the run would seem to have lost one entry.
+            writer.raiseHorizon(horizonMillis);
+        }
         long[] order = new long[entryCount];
         for (int position = 1; position < entryCount; position++) {
             order[position] = findNextAddress((int) order[position - 1]);
@@ -133,14 +141,15 @@ final class MemoryTable {
     private void createSlots() {
         slots = new int[Math.max(MIN_SLOT_COUNT, 8 * Integer.highestOneBit(entryCount))];
         for (int position = 0, address = 0; position < entryCount; position++, address = findNextAddress(address)) {
-            slots[findSlot(KeyEntries.decodeId(getChunk(address), getIndex(address)))] = address + 1;
+            slots[findSlot(getChunk(address), getIndex(address))] = address + 1;
         }
     }
 
-    /** Returns the slot of {@code id}, or the free one that it would get. */
-    private int findSlot(KeyId id) {
-        int slot = (int) KeyEntries.hashId(id, seed) & (slots.length - 1);
-        while (slots[slot] != 0 && !KeyEntries.hasId(getChunk(slots[slot] - 1), getIndex(slots[slot] - 1), id)) {
+    /** Returns the slot of the ID at {@code index} of {@code array}, or the free one that it would get. */
+    private int findSlot(byte[] array, int index) {
+        int slot = (int) KeyEntries.hashId(array, index, seed) & (slots.length - 1);
+        while (slots[slot] != 0
+                && !KeyEntries.haveSameId(getChunk(slots[slot] - 1), getIndex(slots[slot] - 1), array, index)) {
             slot = (slot + 1) & (slots.length - 1);
         }
         return slot;
@@ -153,7 +162,7 @@ final class MemoryTable {
     }
 
     private boolean haveSameId(int left, int right) {
-        return KeyEntries.compareIds(getChunk(left), getIndex(left), getChunk(right), getIndex(right)) == 0;
+        return KeyEntries.haveSameId(getChunk(left), getIndex(left), getChunk(right), getIndex(right));
     }
 
     private byte[] getChunk(int address) {

@@ -1,6 +1,5 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,21 +34,23 @@ final class MemoryTables {
     }
 
     /** Returns whether the active table is full. */
-    boolean addEntry(long ordinal, KeyId id, KeyLookup.Settled verdict) {
+    boolean addEntry(long ordinal, byte[] entries, int index) {
         if (active == null) {
             active = new MemoryTable(ordinal, node.seed, node.maxTableBytes);
             tables.add(active);
         }
-        active.addEntry(id, verdict);
+        active.addEntry(entries, index);
         return active.getEntryBytes() >= node.maxTableBytes;
     }
 
-    KeyLookup.@Nullable Settled findVerdict(KeyId id) {
-        KeyLookup.Settled verdict = null;
-        for (int index = tables.size() - 1; index >= 0 && verdict == null; index--) {
-            verdict = tables.get(index).findVerdict(id);
+    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
+        for (int index = tables.size() - 1; index >= 0; index--) {
+            KeyLookup.Settled verdict = tables.get(index).findVerdict(id);
+            if (verdict != null && !verdict.isExpired(runs.horizonMillis)) {
+                return verdict;
+            }
         }
-        return verdict;
+        return null;
     }
 
     long getActiveBytes() {
@@ -135,9 +136,10 @@ final class MemoryTables {
         return tables.isEmpty() || tables.get(0).fromOrdinal >= endOrdinal;
     }
 
-    private static RunJob.Step createStep(MemoryTable table, @Nullable MemoryFilter filter) {
+    private RunJob.Step createStep(MemoryTable table, @Nullable MemoryFilter filter) {
+        long horizonMillis = runs.horizonMillis;
         return writer -> {
-            table.writeTo(writer, filter);
+            table.writeTo(writer, filter, horizonMillis);
             return true;
         };
     }

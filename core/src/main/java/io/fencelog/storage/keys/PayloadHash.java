@@ -23,25 +23,33 @@ public final class PayloadHash {
     /** A digest, and the int32 {@link LookalikeKey#computeUpperCaseMask}. */
     public static final int SPELLED_DIGEST_BYTES = DIGEST_BYTES + Integer.BYTES;
 
-    private static final int SPELLING_INDEX = DIGEST_BYTES - Character.BYTES;
+    /** The length of a whole SHA-256 digest. */
+    static final int BUFFER_BYTES = 32;
 
-    private static final int SHA_256_BYTES = 32;
-    private static final ThreadLocal<byte[]> SHA_256_OUTPUT = ThreadLocal.withInitial(() -> new byte[SHA_256_BYTES]);
+    private static final int SPELLING_INDEX = DIGEST_BYTES - Character.BYTES;
 
     private PayloadHash() {}
 
     /** Returns the hash that {@code formatVersion} stores for the current record. */
     public static byte[] computeHash(RecordBatch batch, int formatVersion) {
+        byte[] hash = new byte[BUFFER_BYTES];
+        return Arrays.copyOf(hash, putHash(batch, formatVersion, hash));
+    }
+
+    /** Writes {@link #computeHash} to {@code output}, which has {@link #BUFFER_BYTES}, and returns its length. */
+    static int putHash(RecordBatch batch, int formatVersion, byte[] output) {
         if (formatVersion < ReplicatedFormat.V5) {
-            return formatVersion < ReplicatedFormat.V4 ? computeChecksum(batch) : computeDigest(batch);
+            byte[] hash = formatVersion < ReplicatedFormat.V4 ? computeChecksum(batch) : computeDigest(batch);
+            System.arraycopy(hash, 0, output, 0, hash.length);
+            return hash.length;
         }
-        byte[] digest = computeSha256(batch);
+        putSha256(batch, output);
         LookalikeKey key = LookalikeKey.findInRecord(batch);
-        return key == null
-                ? Arrays.copyOf(digest, DIGEST_BYTES)
-                : LittleEndian.wrap(Arrays.copyOf(digest, SPELLED_DIGEST_BYTES))
-                        .putInt(DIGEST_BYTES, key.computeUpperCaseMask())
-                        .array();
+        if (key == null) {
+            return DIGEST_BYTES;
+        }
+        LittleEndian.putInt(output, DIGEST_BYTES, key.computeUpperCaseMask());
+        return SPELLED_DIGEST_BYTES;
     }
 
     /** Returns the hash of format 4: 128 bits of the payload's SHA-256 digest. A {@link PaddedSpelling} replaces the last 16. */
@@ -65,17 +73,20 @@ public final class PayloadHash {
         return hash;
     }
 
-    /** The result is valid until this thread's next call. */
     private static byte[] computeSha256(RecordBatch batch) {
+        byte[] output = new byte[BUFFER_BYTES];
+        putSha256(batch, output);
+        return output;
+    }
+
+    private static void putSha256(RecordBatch batch, byte[] output) {
         MessageDigest digest = KeyId.getThreadDigest();
         digest.update(batch.getArray(), batch.getPayloadIndex(), batch.getPayloadLength());
-        byte[] output = SHA_256_OUTPUT.get();
         try {
-            digest.digest(output, 0, SHA_256_BYTES);
+            digest.digest(output, 0, BUFFER_BYTES);
         } catch (DigestException e) {
-            throw new IllegalStateException("SHA-256 does not fit into length=" + SHA_256_BYTES, e);
+            throw new IllegalStateException("SHA-256 does not fit into length=" + BUFFER_BYTES, e);
         }
-        return output;
     }
 
     /** Returns whether {@code storedHash} shows that its record's key had another letter case than {@code key}. */

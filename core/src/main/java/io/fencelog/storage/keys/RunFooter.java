@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * @param untimedCount the entries whose keys have no time; the times of the others are in the given range
  * @param horizonMillis keys with a lower time may have been dropped
  * @param hasAbandonedKeys whether an operator has given up keys of this run, or of a run from which it was copied
+ * @param expiryQuantiles see {@link ExpirySample#computeQuantiles}; empty unless an entry has a stored expiry
  */
 record RunFooter(
         long seed,
@@ -22,7 +23,8 @@ record RunFooter(
         long minTimeMillis,
         long maxTimeMillis,
         long horizonMillis,
-        boolean hasAbandonedKeys) {
+        boolean hasAbandonedKeys,
+        long[] expiryQuantiles) {
     private static final int BYTES = Integer.BYTES + 6 * Long.BYTES + 1;
 
     static RunFooter decode(FileHeader header, byte[] bytes) throws DamagedFileException {
@@ -38,15 +40,23 @@ record RunFooter(
                 input.getLong(),
                 input.getLong(),
                 // Footers before directory format 5 end here.
-                input.hasRemaining() && input.get() != 0);
+                input.hasRemaining() && input.get() != 0,
+                readRemainingLongs(input));
+    }
+
+    private static long[] readRemainingLongs(ByteBuffer input) {
+        long[] values = new long[input.remaining() / Long.BYTES];
+        input.asLongBuffer().get(values);
+        return values;
     }
 
     byte[] encode(FileHeader header) {
-        byte[] bytes = new byte[FileHeader.BYTES + BYTES];
+        byte[] bytes = new byte[FileHeader.BYTES + BYTES + expiryQuantiles.length * Long.BYTES];
         ByteBuffer output = LittleEndian.wrap(bytes).put(header.encode());
         output.putLong(seed).putInt(groupCount).putLong(entryCount).putLong(untimedCount);
         output.putLong(minTimeMillis).putLong(maxTimeMillis).putLong(horizonMillis);
         output.put((byte) (hasAbandonedKeys ? 1 : 0));
+        output.asLongBuffer().put(expiryQuantiles);
         return bytes;
     }
 

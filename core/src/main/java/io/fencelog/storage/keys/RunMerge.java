@@ -1,6 +1,7 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyId;
+import io.fencelog.raft.BinarySearch;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -30,7 +31,9 @@ final class RunMerge implements RunJob.Step {
     RunMerge(StorageContext context, RunSet runs, List<KeyRun> sources, long horizonMillis) {
         this.context = context;
         this.runs = runs;
-        this.horizonMillis = horizonMillis;
+        // After a restore, a source may lack keys above the applied horizon.
+        this.horizonMillis =
+                sources.stream().mapToLong(run -> run.footer.horizonMillis()).reduce(horizonMillis, Math::max);
         isExpiry = sources.size() == 1;
         unopenedSources = new ArrayDeque<>(sources);
     }
@@ -90,12 +93,18 @@ final class RunMerge implements RunJob.Step {
 
     /** Returns the free space with which {@link #isExpiryDue} holds once every time in {@code run} has expired, or 0. */
     static long computeExpiryBytes(KeyRun run) {
-        double timedShare =
-                run.footer.untimedCount() == 0 ? 1 : computeExpiredShare(run, run.footer.maxTimeMillis() + 1);
+        long lastHorizonMillis =
+                run.footer.expiryQuantiles().length > 0 ? KeyEntries.NO_EXPIRY : run.footer.maxTimeMillis() + 1;
+        double timedShare = run.footer.untimedCount() == 0 ? 1 : computeExpiredShare(run, lastHorizonMillis);
         return timedShare < MIN_EXPIRED_SHARE_ON_FULL_DISK ? 0 : (long) ((1 - timedShare) * run.getFileBytes());
     }
 
     private static double computeExpiredShare(KeyRun run, long horizonMillis) {
+        long[] quantiles = run.footer.expiryQuantiles();
+        if (quantiles.length > 0) {
+            return (double) BinarySearch.findFirstIndex(quantiles.length, index -> quantiles[index] >= horizonMillis)
+                    / quantiles.length;
+        }
         if (run.footer.minTimeMillis() >= horizonMillis) {
             return 0;
         }
@@ -103,7 +112,7 @@ final class RunMerge implements RunJob.Step {
         return (double) expiredGroupCount / run.footer.groupCount();
     }
 
-    /** An abandoned key may be settled again. The writer then keeps its later entry, which lookups have found so far. */
+    /** An abandoned or expired key may be settled again. The writer then keeps its later entry, which lookups have found so far. */
     private static int compareSources(RunCursor left, RunCursor right) {
         int order = KeyEntries.compareIds(left.entries, left.index, right.entries, right.index);
         return order != 0

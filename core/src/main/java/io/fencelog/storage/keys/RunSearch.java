@@ -1,24 +1,34 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.storage.file.DamagedFileException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.function.Consumer;
 
 /** The reads of one lookup: a page of the disk filter, and then the runs that no filter excludes. */
 final class RunSearch {
     private final SearchView view;
-    private final KeyId id;
+    private final byte[] id;
     private final boolean passesMemoryFilter;
-    private final Consumer<KeyLookup> callback;
+    private final long horizonMillis;
+    private final KeyLookup.Listener listener;
+    private final int tag;
     private KeyLookup answer;
 
-    RunSearch(SearchView view, KeyId id, boolean passesMemoryFilter, KeyLookup fallback, Consumer<KeyLookup> callback) {
+    /** {@code listener} receives {@code fallback} if every page that the search needs is intact, and none has the key. Event loop only. */
+    RunSearch(
+            SearchView view,
+            byte[] id,
+            boolean passesMemoryFilter,
+            KeyLookup fallback,
+            KeyLookup.Listener listener,
+            int tag) {
         this.view = view;
         this.id = id;
         this.passesMemoryFilter = passesMemoryFilter;
-        this.callback = callback;
+        this.listener = listener;
+        this.tag = tag;
+        horizonMillis = view.owner.horizonMillis;
         answer = fallback;
     }
 
@@ -28,16 +38,15 @@ final class RunSearch {
         if (!passesDiskFilter && !passesMemoryFilter && !view.hasUncoveredRuns) {
             return;
         }
-        byte[] encodedId = KeyEntries.encodeId(id);
         for (SearchView.Target target : view.targets) {
             KeyRun run = target.run();
-            if (!view.isCandidate(target, id.timeMillis(), passesMemoryFilter, passesDiskFilter)
-                    || !run.groups.reachesId(encodedId)) {
+            if (!view.isCandidate(target, KeyEntries.getTimeMillis(id, 0), passesMemoryFilter, passesDiskFilter)
+                    || !run.groups.reachesId(id)) {
                 continue;
             }
             try {
-                KeyLookup.Settled verdict = files.readFile(run.name, file -> run.findVerdict(file, encodedId, page));
-                if (verdict != null) {
+                KeyLookup.Settled verdict = files.readFile(run.name, file -> run.findVerdict(file, id, page));
+                if (verdict != null && !verdict.isExpired(horizonMillis)) {
                     answer = verdict;
                     return;
                 }
@@ -50,13 +59,13 @@ final class RunSearch {
 
     /** Event loop only. */
     void runCallback() {
-        callback.accept(answer);
+        listener.onLookup(tag, answer);
     }
 
     /** A damaged filter excludes nothing. */
     private boolean testDiskFilter(SearchFiles files, ByteBuffer page) throws IOException {
         DiskFilter filter = view.diskFilter;
-        if (filter == null || id.hasTime()) {
+        if (filter == null || KeyEntries.getTimeMillis(id, 0) != KeyTimes.NO_TIME) {
             return filter != null;
         }
         try {

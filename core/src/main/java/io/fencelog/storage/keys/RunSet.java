@@ -23,6 +23,9 @@ final class RunSet {
     final ReplicaId replica;
     final ReplicaFilters filters;
 
+    /** The applied horizon, below which keys may be dropped. */
+    long horizonMillis;
+
     /** When a {@link FilterJob} may start again after one has failed. */
     long nextFilterJobMillis;
 

@@ -25,6 +25,8 @@ final class RunWriter {
     private final ByteArrayOutputStream groupRows = new ByteArrayOutputStream();
     private final byte[] lastId = KeyEntries.encodeId(KeyId.MIN);
     private final long[] groupHashes;
+    private final ExpirySample expiries = new ExpirySample();
+    private boolean hasStoredExpiry;
     private int groupEntryCount;
     private long entryCount;
     private long untimedCount;
@@ -52,11 +54,12 @@ final class RunWriter {
     /** Takes entries in ascending order. Of those with the same ID, it keeps the first. */
     void addEntry(byte[] array, int index) throws IOException {
         long timeMillis = KeyEntries.getTimeMillis(array, index);
+        long expiryMillis = KeyEntries.getExpiryMillis(array, index);
         int order = KeyEntries.compareIds(lastId, 0, array, index);
         if (order > 0) {
             throw new DamagedFileException("entry=" + entryCount + " of " + file.draftName + " is out of order");
         }
-        if (order == 0 || KeyTimes.isExpired(timeMillis, horizonMillis)) {
+        if (order == 0 || expiryMillis < horizonMillis) {
             return;
         }
         int length = KeyEntries.getLength(array, index);
@@ -70,6 +73,8 @@ final class RunWriter {
         System.arraycopy(array, index, lastId, 0, lastId.length);
         groupHashes[groupEntryCount++] = KeyEntries.hashId(array, index, seed);
         entryCount++;
+        expiries.addExpiry(expiryMillis);
+        hasStoredExpiry |= KeyEntries.getStoredExpiryMillis(array, index) != KeyTimes.NO_TIME;
         if (timeMillis == KeyTimes.NO_TIME) {
             untimedCount++;
         } else {
@@ -96,7 +101,8 @@ final class RunWriter {
                 minTimeMillis,
                 KeyEntries.getTimeMillis(lastId, 0),
                 horizonMillis,
-                hasAbandonedKeys);
+                hasAbandonedKeys,
+                hasStoredExpiry ? expiries.computeQuantiles() : new long[0]);
         file.addPages(ByteBuffer.wrap(rows));
         file.addPages(ByteBuffer.wrap(footer.encode(context.header)));
         FileName draftName = file.draftName;

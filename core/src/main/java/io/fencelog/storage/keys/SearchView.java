@@ -1,6 +1,5 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,17 +52,17 @@ final class SearchView {
     }
 
     /** Event loop only. */
-    boolean passesMemoryFilter(KeyId id) {
+    boolean passesMemoryFilter(byte[] id) {
         return memoryFilter != null && memoryFilter.mayContain(id);
     }
 
     /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
-    boolean needsRead(KeyId id, boolean passesMemoryFilter) {
-        if (!passesMemoryFilter && !id.hasTime()) {
+    boolean needsRead(long timeMillis, boolean passesMemoryFilter) {
+        if (!passesMemoryFilter && timeMillis == KeyTimes.NO_TIME) {
             return hasUntimedKeysOutsideMemory;
         }
-        return (passesMemoryFilter || id.timeMillis() <= maxTimeOutsideMemoryMillis)
-                && targets.stream().anyMatch(target -> isCandidate(target, id.timeMillis(), passesMemoryFilter, true));
+        return (passesMemoryFilter || timeMillis <= maxTimeOutsideMemoryMillis)
+                && targets.stream().anyMatch(target -> isCandidate(target, timeMillis, passesMemoryFilter, true));
     }
 
     /** Returns whether the run may have a key. {@code passesDiskFilter} is true for a key with a time. */

@@ -1,6 +1,7 @@
 package io.fencelog.ledger.client;
 
 import io.fencelog.api.Committed;
+import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.LogOperations;
 import io.fencelog.ledger.AccountState;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Ledger operations that are identified by the caller's own payment ID. Any process may repeat one at any time: it is
  * applied at most once, and every repetition gets the first outcome. A key belongs to the debited or funded account.
- * Past a configured retention, a UUIDv7 or ULID gets {@code KEY_EXPIRED} instead. A null {@code currency} is the unnamed one.
+ * Past a configured retention, a UUIDv7, a ULID or a call {@linkplain #withCreatedAtMillis with a time} gets {@code KEY_EXPIRED} instead. A null {@code currency} is the unnamed one.
  *
  * <p>After {@code Unknown}, send the same payment with the same key again. Methods throw, and their futures fail, as those of
  * {@link LogOperations#append(byte[], byte[], String)} do.
@@ -28,11 +29,25 @@ public final class KeyedLedgerClient {
     private static final byte[] NO_MEMO = {};
 
     private final LogOperations log;
+    private final long createdAtMillis;
 
     /** Wraps {@code log}, which needs no client ID and which the caller still closes. */
     public KeyedLedgerClient(LogOperations log) {
+        this(log, 0);
         LedgerRecords.checkStateMachine(log);
+    }
+
+    private KeyedLedgerClient(LogOperations log, long createdAtMillis) {
         this.log = log;
+        this.createdAtMillis = createdAtMillis;
+    }
+
+    /**
+     * Returns a view for one payment, whose calls state when the caller created it, so that a random key can expire. See
+     * {@link LogOperations#append(byte[], byte[], String, long)}.
+     */
+    public KeyedLedgerClient withCreatedAtMillis(long paymentCreatedAtMillis) {
+        return new KeyedLedgerClient(log, Limits.checkKeyTime("createdAtMillis", paymentCreatedAtMillis));
     }
 
     public CompletableFuture<Long> getBalance(long account) {
@@ -121,15 +136,21 @@ public final class KeyedLedgerClient {
 
     /** Ends a hold in any currency. After {@code Posted} or {@code HOLD_NOT_FOUND}, that hold is not open, and never will be. */
     public CompletableFuture<LedgerOutcome> voidHold(String idempotencyKey, long account, String holdKey) {
-        return post(idempotencyKey, new LedgerOperation.VoidHold(account, holdKey, null), NO_MEMO);
+        return voidHold(idempotencyKey, account, holdKey, 0);
+    }
+
+    /** Like {@link #voidHold(String, long, String)}, for a hold that was sent {@linkplain #withCreatedAtMillis with a time}. */
+    public CompletableFuture<LedgerOutcome> voidHold(
+            String idempotencyKey, long account, String holdKey, long holdCreatedAtMillis) {
+        return post(idempotencyKey, new LedgerOperation.VoidHold(account, holdKey, null, holdCreatedAtMillis), NO_MEMO);
     }
 
     /** Posts any operation. A repetition must have the same {@code operation} and {@code memo}. */
     public CompletableFuture<LedgerOutcome> post(String idempotencyKey, LedgerOperation operation, byte[] memo) {
         byte[] payload = operation.encode(memo);
-        PaymentKey key = new PaymentKey(operation.getKeyAccount(), idempotencyKey);
+        PaymentKey key = new PaymentKey(operation.getKeyAccount(), idempotencyKey, createdAtMillis);
         return key.toScope(operation.getName())
-                .annotateFailure(log.append(operation.getKey(), payload, idempotencyKey))
+                .annotateFailure(log.append(operation.getKey(), payload, idempotencyKey, createdAtMillis))
                 .thenApply(outcome -> LedgerRecords.toLedgerOutcome(outcome, payload, key));
     }
 
@@ -140,17 +161,17 @@ public final class KeyedLedgerClient {
 
     /** Settles a payment. After {@code Never}, no payment with this account and key can commit. */
     public CompletableFuture<LedgerOutcome> resolve(String idempotencyKey, long account) {
-        PaymentKey key = new PaymentKey(account, idempotencyKey);
+        PaymentKey key = new PaymentKey(account, idempotencyKey, createdAtMillis);
         return key.toScope(KeyScope.ANY_PAYMENT)
-                .annotateFailure(log.resolve(Accounts.getKey(account), idempotencyKey))
+                .annotateFailure(log.resolve(Accounts.getKey(account), idempotencyKey, createdAtMillis))
                 .thenCompose(verdict -> Postings.readOutcome(log, verdict, key));
     }
 
     /** Returns the outcome of a settled payment, linearizably. Nothing is not a verdict: the payment may commit later. */
     public CompletableFuture<Optional<LedgerOutcome>> lookUp(String idempotencyKey, long account) {
-        PaymentKey key = new PaymentKey(account, idempotencyKey);
+        PaymentKey key = new PaymentKey(account, idempotencyKey, createdAtMillis);
         return key.toScope(KeyScope.ANY_PAYMENT)
-                .annotateFailure(log.lookUp(Accounts.getKey(account), idempotencyKey))
+                .annotateFailure(log.lookUp(Accounts.getKey(account), idempotencyKey, createdAtMillis))
                 .thenCompose(found -> found.map(verdict ->
                                 Postings.readOutcome(log, verdict, key).thenApply(Optional::of))
                         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
@@ -161,9 +182,9 @@ public final class KeyedLedgerClient {
      * accept. It completes with nothing if the key has no verdict or the verdict never, and fails with {@code OFFSET_TRIMMED} after a trim.
      */
     public CompletableFuture<Optional<LogRecord>> readPosting(String idempotencyKey, long account) {
-        return new PaymentKey(account, idempotencyKey)
+        return new PaymentKey(account, idempotencyKey, createdAtMillis)
                 .toScope(KeyScope.ANY_PAYMENT)
-                .annotateFailure(log.lookUp(Accounts.getKey(account), idempotencyKey))
+                .annotateFailure(log.lookUp(Accounts.getKey(account), idempotencyKey, createdAtMillis))
                 .thenCompose(verdict -> verdict.orElse(null) instanceof Committed committed
                         ? new ClientLedgerCalls(log.withoutSession())
                                 .readRecord(committed.requestId(), committed.offset())

@@ -90,7 +90,9 @@ final class Postings {
             });
         }
         PaymentKey key = transfer.key();
-        return (key == null ? log.lookUp(id) : log.lookUp(Accounts.getKey(key.account()), key.idempotencyKey()))
+        return (key == null
+                        ? log.lookUp(id)
+                        : log.lookUp(Accounts.getKey(key.account()), key.idempotencyKey(), key.createdAtMillis()))
                 .thenAccept(verdict -> checkKeyedTransfer(transfer, verdict));
     }
 

@@ -51,6 +51,9 @@ final class MetadataChangeCodec {
     /** Starts a {@link TimedChange}, which {@link #decode} refuses. */
     static final int TIMED_CHANGE = 32;
 
+    /** Like {@link #SET_SETTING}, for a setting that a release before format 5 would refuse. */
+    private static final int SET_FORMAT_5_SETTING = 33;
+
     // Like the types above, with the node's machine after its zone.
     private static final int ADD_NODE_ON_MACHINE = 40;
     private static final int REPLACE_NODE_ON_MACHINE = 41;
@@ -95,6 +98,7 @@ final class MetadataChangeCodec {
 
     static int getMinFormatVersion(byte[] bytes) {
         if (bytes[0] == RAISE_CLUSTER_VERSION
+                || bytes[0] == SET_FORMAT_5_SETTING
                 || (bytes[0] >= ADD_NODE_ON_MACHINE && bytes[0] <= MOVE_NODE_ON_MACHINE)) {
             return ReplicatedFormat.V5;
         }
@@ -105,6 +109,9 @@ final class MetadataChangeCodec {
     }
 
     private static int getSettingType(String key) {
+        if (key.equals(Setting.REQUIRE_KEY_TIME.getKey())) {
+            return SET_FORMAT_5_SETTING;
+        }
         if (key.equals(Setting.ACCEPTED_KEY_LOSS_MILLIS.getKey())) {
             return SET_FORMAT_4_SETTING;
         }
@@ -179,7 +186,7 @@ final class MetadataChangeCodec {
                 new ReplaceNode(expectedVersion, input.readInt(), readNode(input, type != REPLACE_NODE));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
-            case SET_SETTING, SET_LATER_SETTING, SET_FORMAT_4_SETTING ->
+            case SET_SETTING, SET_LATER_SETTING, SET_FORMAT_4_SETTING, SET_FORMAT_5_SETTING ->
                 new SetSetting(expectedVersion, input.readUTF(), input.readLong());
             default -> throw new IllegalArgumentException("metadata change type=" + type + " is unknown");
         };

@@ -135,6 +135,11 @@ final class JsonBody {
         return getLong(name, minimum, Long.MAX_VALUE);
     }
 
+    /** Returns an optional time of an idempotency key, or 0 without the field. */
+    long getKeyTime(String name) {
+        return hasField(name) ? Limits.checkKeyTime(name, getLong(name, 1)) : 0;
+    }
+
     int getInt(String name, int minimum, int maximum) {
         return (int) getLong(name, minimum, maximum);
     }

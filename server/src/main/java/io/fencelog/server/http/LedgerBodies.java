@@ -38,7 +38,11 @@ final class LedgerBodies {
     }
 
     static LedgerOperation parseVoid(JsonBody body) {
-        return new LedgerOperation.VoidHold(body.getLong("account", 0), body.getText("holdKey"), findCurrency(body));
+        return new LedgerOperation.VoidHold(
+                body.getLong("account", 0),
+                body.getText("holdKey"),
+                findCurrency(body),
+                body.getKeyTime("holdCreatedAtMillis"));
     }
 
     static LedgerOperation parseSettings(JsonBody body) {

@@ -69,6 +69,9 @@ public final class LedgerFields {
             fields.put("holdKey", capture.holdKey());
         } else if (operation instanceof LedgerOperation.VoidHold voidHold) {
             fields.put("holdKey", voidHold.holdKey());
+            if (voidHold.holdCreatedAtMillis() != 0) {
+                fields.put("holdCreatedAtMillis", voidHold.holdCreatedAtMillis());
+            }
         }
     }
 

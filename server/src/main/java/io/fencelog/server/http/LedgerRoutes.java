@@ -10,9 +10,9 @@ import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.ledger.LedgerStatus;
+import io.fencelog.ledger.client.PaymentKey;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
-import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyScope;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -48,7 +48,7 @@ final class LedgerRoutes {
                     "amount",
                     "legs",
                     "waitForCredit"),
-            createWriteRoute("voids", LedgerBodies::parseVoid, "account", "holdKey"),
+            createWriteRoute("voids", LedgerBodies::parseVoid, "account", "holdKey", "holdCreatedAtMillis"),
             createWriteRoute("withdrawals", LedgerBodies::parseWithdrawal, "account", "amount"),
             createWriteRoute("account-settings", LedgerBodies::parseSettings, "account", "overdraftLimit", "frozen"),
             Route.of(
@@ -64,8 +64,11 @@ final class LedgerRoutes {
                     LedgerRoutes::resolveRequest,
                     "requestId",
                     "account",
-                    "idempotencyKey"),
-            Route.of("GET /v1/ledger/accounts/{account}/postings/{idempotencyKey}", LedgerRoutes::lookUpPosting));
+                    "idempotencyKey",
+                    "createdAtMillis"),
+            Route.of(
+                    "GET /v1/ledger/accounts/{account}/postings/{idempotencyKey}?createdAtMillis",
+                    LedgerRoutes::lookUpPosting));
 
     /** The handler of a write. {@link PaymentLines} uses its parser too. */
     record Write(Function<JsonBody, LedgerOperation> parser) implements Route.Handler {
@@ -83,7 +86,10 @@ final class LedgerRoutes {
         return Route.of(
                 "POST /v1/ledger/" + name + "?replay",
                 new Write(parser),
-                Stream.of(List.of("requestId", "idempotencyKey"), List.of(operationFields), List.of("currency", "memo"))
+                Stream.of(
+                                List.of("requestId", "idempotencyKey", "createdAtMillis"),
+                                List.of(operationFields),
+                                List.of("currency", "memo"))
                         .flatMap(List::stream)
                         .toArray(String[]::new));
     }
@@ -161,11 +167,11 @@ final class LedgerRoutes {
                 exchange,
                 operation.getKey(),
                 payload,
-                key -> createScope(operation.getKeyAccount(), operation.getName(), key));
+                key -> createScope(operation.getKeyAccount(), operation.getName(), key, body));
     }
 
-    private static KeyScope createScope(long account, String operation, String idempotencyKey) {
-        return new KeyScope(new IdempotencyKey(Accounts.getKey(account), idempotencyKey), account, operation);
+    private static KeyScope createScope(long account, String operation, String idempotencyKey, JsonBody fields) {
+        return new PaymentKey(account, idempotencyKey, fields.getKeyTime("createdAtMillis")).toScope(operation);
     }
 
     private static CompletableFuture<Response> resolveRequest(Exchange exchange) {
@@ -174,7 +180,8 @@ final class LedgerRoutes {
         CompletableFuture<Settlement> settled = body.hasField("idempotencyKey") || body.hasField("account")
                 ? Settlement.resolveKey(
                         exchange,
-                        createScope(body.getLong("account", 0), KeyScope.ANY_PAYMENT, body.getText("idempotencyKey")))
+                        createScope(
+                                body.getLong("account", 0), KeyScope.ANY_PAYMENT, body.getText("idempotencyKey"), body))
                 : Settlement.resolve(exchange, body.getRequestId());
         return settled.thenApply(LedgerRoutes::toResponse);
     }
@@ -184,7 +191,8 @@ final class LedgerRoutes {
         KeyScope scope = createScope(
                 exchange.getLong("account", 0, Long.MAX_VALUE),
                 KeyScope.ANY_PAYMENT,
-                exchange.parameters().getOrDefault("idempotencyKey", ""));
+                exchange.parameters().getOrDefault("idempotencyKey", ""),
+                JsonBody.ofParameters(exchange.parameters()));
         return Settlement.lookUpKey(exchange, scope)
                 .thenCompose(settlement -> settlement.verdict().status() == RecordVerdict.Status.DUPLICATE
                         ? readPosting(exchange.gateway(), settlement)

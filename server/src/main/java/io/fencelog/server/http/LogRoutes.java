@@ -25,6 +25,7 @@ final class LogRoutes {
                     LogRoutes::appendRecord,
                     "requestId",
                     "idempotencyKey",
+                    "createdAtMillis",
                     "key",
                     "keyBase64",
                     "payload"),
@@ -34,8 +35,9 @@ final class LogRoutes {
                     "requestId",
                     "key",
                     "keyBase64",
-                    "idempotencyKey"),
-            Route.of("GET /v1/lookup?key&keyBase64&idempotencyKey", LogRoutes::lookUpKey),
+                    "idempotencyKey",
+                    "createdAtMillis"),
+            Route.of("GET /v1/lookup?key&keyBase64&idempotencyKey&createdAtMillis", LogRoutes::lookUpKey),
             Route.of("GET /v1/shards/{shard}/records?from&generation&limit&waitMillis&settle", LogRoutes::readRecords),
             Route.of("POST /v1/shards/{shard}/query?settle", LogRoutes::queryStateMachine, "query"));
 
@@ -51,8 +53,17 @@ final class LogRoutes {
     private static CompletableFuture<Response> appendRecord(Exchange exchange) {
         JsonBody body = exchange.body();
         byte[] key = getKey(body);
-        return Settlement.append(exchange, key, body.getBytes("payload"), text -> KeyScope.ofRecord(key, text))
+        return Settlement.append(
+                        exchange,
+                        key,
+                        body.getBytes("payload"),
+                        text -> KeyScope.ofRecord(key, text, body.getKeyTime("createdAtMillis")))
                 .thenApply(LogRoutes::toResponse);
+    }
+
+    private static KeyScope createScope(JsonBody fields) {
+        return KeyScope.ofRecord(
+                getKey(fields), fields.getText("idempotencyKey"), fields.getKeyTime("createdAtMillis"));
     }
 
     private static byte[] getKey(JsonBody body) {
@@ -74,17 +85,14 @@ final class LogRoutes {
         JsonBody body = exchange.body();
         boolean isKeyed = body.hasField("idempotencyKey") || body.hasField("key") || body.hasField("keyBase64");
         return (isKeyed
-                        ? Settlement.resolveKey(
-                                exchange, KeyScope.ofRecord(getKey(body), body.getText("idempotencyKey")))
+                        ? Settlement.resolveKey(exchange, createScope(body))
                         : Settlement.resolve(exchange, body.getRequestId()))
                 .thenApply(LogRoutes::toResponse);
     }
 
     private static CompletableFuture<Response> lookUpKey(Exchange exchange) {
         JsonBody parameters = JsonBody.ofParameters(exchange.parameters());
-        return Settlement.lookUpKey(
-                        exchange, KeyScope.ofRecord(getKey(parameters), parameters.getText("idempotencyKey")))
-                .thenApply(LogRoutes::toResponse);
+        return Settlement.lookUpKey(exchange, createScope(parameters)).thenApply(LogRoutes::toResponse);
     }
 
     private static Response toResponse(Settlement settlement) {

@@ -31,7 +31,11 @@ public final class PaymentLines {
 
     /** {@code operation} is null for a Resolve. */
     public record Line(
-            String idempotencyKey, long account, @Nullable LedgerOperation operation, byte[] memo) {}
+            String idempotencyKey,
+            long createdAtMillis,
+            long account,
+            @Nullable LedgerOperation operation,
+            byte[] memo) {}
 
     /** Throws {@link IllegalArgumentException} with the invalid field. */
     public static Line parseLine(byte[] text) {
@@ -39,20 +43,21 @@ public final class PaymentLines {
         String name = body.getText(TYPE_FIELD);
         String idempotencyKey = body.getText("idempotencyKey");
         Limits.checkIdempotencyKey(idempotencyKey);
+        long createdAtMillis = body.getKeyTime("createdAtMillis");
         if (name.equals(RESOLVE)) {
-            return new Line(idempotencyKey, body.getLong("account", 0), null, NO_MEMO);
+            return new Line(idempotencyKey, createdAtMillis, body.getLong("account", 0), null, NO_MEMO);
         }
         LedgerOperation operation =
                 ((LedgerRoutes.Write) findWrite(name).handler()).parser().apply(body);
         byte[] memo = body.hasField("memo") ? body.getBytes("memo") : NO_MEMO;
         // Encoding checks the size of the memo.
         operation.encode(memo);
-        return new Line(idempotencyKey, operation.getKeyAccount(), operation, memo);
+        return new Line(idempotencyKey, createdAtMillis, operation.getKeyAccount(), operation, memo);
     }
 
     private static List<String> listFields(String name) {
         List<String> fields = name.equals(RESOLVE)
-                ? List.of("idempotencyKey", "account")
+                ? List.of("idempotencyKey", "createdAtMillis", "account")
                 : findWrite(name).bodyFields();
         return Stream.concat(Stream.of(TYPE_FIELD), fields.stream())
                 .filter(field -> !HTTP_ONLY_FIELDS.contains(field))

@@ -13,6 +13,9 @@ public final class RecordJson {
         if (record.idempotencyKey() != null) {
             json.put("idempotencyKey", record.idempotencyKey());
         }
+        if (record.createdAtMillis() != 0) {
+            json.put("createdAtMillis", record.createdAtMillis());
+        }
         record.decodeKey().ifPresentOrElse(key -> json.put("key", key), () -> json.put("keyBase64", record.key()));
         return json.put("payload", record.payload())
                 .put("result", record.result())

@@ -50,17 +50,20 @@ record Settlement(
             return append(exchange, exchange.body().getRequestId(), key, payload);
         }
         KeyId id = KeyId.of(key, idempotencyKey);
+        KeyScope scope = scopeForKey.apply(idempotencyKey);
         return sendKeyed(
                 exchange,
-                scopeForKey.apply(idempotencyKey),
+                scope,
                 id,
-                exchange.markReplay(KeyedBatch.createAppend(id, key, payload, idempotencyKey)));
+                exchange.markReplay(KeyedBatch.createAppend(
+                        id, key, payload, idempotencyKey, scope.key().createdAtMillis())));
     }
 
     private static CompletableFuture<Settlement> append(
             Exchange exchange, RequestId requestId, byte[] key, byte[] payload) {
         Gateway gateway = exchange.gateway();
         Limits.checkRecord(key.length, payload.length);
+        checkNoKeyTime(exchange);
         if (KeyId.isKeyEpoch(requestId.epoch())) {
             throw new IllegalArgumentException("requestId=%s belongs to an idempotency key; send the header %s instead"
                     .formatted(requestId, IdempotencyHeader.NAME));
@@ -80,6 +83,7 @@ record Settlement(
     /** Returns the verdict of a request, and fences the request if it has none yet. */
     static CompletableFuture<Settlement> resolve(Exchange exchange, RequestId requestId) {
         Gateway gateway = exchange.gateway();
+        checkNoKeyTime(exchange);
         Limits.checkRange("requestId shard", requestId.shard(), 0, gateway.getShardCount() - 1);
         return send(
                 gateway,
@@ -128,7 +132,7 @@ record Settlement(
                 throw new ApiException(
                                 ErrorCode.PAYLOAD_MISMATCH,
                                 KeyId.isKeyEpoch(requestId.epoch())
-                                        ? "the idempotency key was committed with different contents"
+                                        ? "the idempotency key was committed with different contents or another createdAtMillis"
                                         : "requestId=" + requestId + " was committed with a different key or payload")
                         .addFields(body -> putScope(body, scope));
             case NEVER -> {
@@ -140,6 +144,13 @@ record Settlement(
             }
         }
         return Response.ofJson(json);
+    }
+
+    private static void checkNoKeyTime(Exchange exchange) {
+        if (exchange.body().hasField("createdAtMillis")) {
+            throw new IllegalArgumentException(
+                    "the field \"createdAtMillis\" needs an idempotency key in place of requestId");
+        }
     }
 
     private String getOutcome() {

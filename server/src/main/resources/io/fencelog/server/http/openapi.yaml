@@ -113,6 +113,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 key: {type: string, description: 'Text, which is stored and hashed as UTF-8'}
                 keyBase64: {$ref: '#/components/schemas/Base64'}
                 payload: {$ref: '#/components/schemas/Base64'}
@@ -143,6 +144,7 @@ paths:
                 key: {type: string}
                 keyBase64: {$ref: '#/components/schemas/Base64'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
       responses:
         '200':
           description: Success
@@ -159,6 +161,7 @@ paths:
         - $ref: '#/components/parameters/recordKey'
         - $ref: '#/components/parameters/recordKeyBase64'
         - $ref: '#/components/parameters/idempotencyKeyQuery'
+        - $ref: '#/components/parameters/createdAtMillis'
       responses:
         '200':
           description: Success
@@ -395,6 +398,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
@@ -424,6 +428,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 currency: {$ref: '#/components/schemas/Currency'}
@@ -450,6 +455,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 timeoutMillis: {type: integer, format: int64, minimum: 1, maximum: 315360000000}
@@ -477,6 +483,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 debitAccount: {$ref: '#/components/schemas/Int64'}
                 holdKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'The idempotency key of the hold'}
                 creditAccount: {$ref: '#/components/schemas/Int64'}
@@ -507,8 +514,10 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 account: {$ref: '#/components/schemas/Int64'}
                 holdKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'The idempotency key of the hold'}
+                holdCreatedAtMillis: {$ref: '#/components/schemas/KeyTime', description: 'The createdAtMillis of the hold'}
                 currency: {$ref: '#/components/schemas/Currency'}
                 memo: {$ref: '#/components/schemas/Base64'}
       responses:
@@ -533,6 +542,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 account: {$ref: '#/components/schemas/Int64'}
                 amount: {$ref: '#/components/schemas/Int64'}
                 currency: {$ref: '#/components/schemas/Currency'}
@@ -559,6 +569,7 @@ paths:
               properties:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'In place of the header Idempotency-Key'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
                 account: {$ref: '#/components/schemas/Int64'}
                 overdraftLimit: {$ref: '#/components/schemas/Int64', description: 'How far debits may take the balance below 0'}
                 frozen: {type: boolean, description: 'Whether to refuse debits; without currency, in every currency'}
@@ -685,6 +696,7 @@ paths:
                 requestId: {$ref: '#/components/schemas/RequestId'}
                 account: {$ref: '#/components/schemas/Int64'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
+                createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
       responses:
         '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
@@ -696,6 +708,7 @@ paths:
       parameters:
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/idempotencyKey'
+        - $ref: '#/components/parameters/createdAtMillis'
       responses:
         '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
@@ -1173,6 +1186,7 @@ components:
     replay: {name: replay, in: query, description: 'Repeats a request that a recovery or restore has lost. Needs an idempotency key and the role admin', schema: {type: boolean}}
     idempotencyHeader: {name: Idempotency-Key, in: header, description: 'An idempotency key, quoted or not, in place of requestId', schema: {type: string}}
     idempotencyKey: {name: idempotencyKey, in: path, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
+    createdAtMillis: {name: createdAtMillis, in: query, schema: {$ref: '#/components/schemas/KeyTime'}}
     idempotencyKeyQuery: {name: idempotencyKey, in: query, required: true, schema: {$ref: '#/components/schemas/IdempotencyKey'}}
     recordKey: {name: key, in: query, description: The key of the record, schema: {type: string}}
     recordKeyBase64: {name: keyBase64, in: query, description: In place of key, schema: {$ref: '#/components/schemas/Base64'}}
@@ -1297,6 +1311,7 @@ components:
     Base64: {type: string, contentEncoding: base64}
     Name: {type: string, pattern: '^[A-Za-z0-9._-]{1,64}$'}
     IdempotencyKey: {type: string, pattern: '^[ -~]{1,255}$'}
+    KeyTime: {$ref: '#/components/schemas/Int64', description: 'When the caller created the request of an idempotency key, in ms since 1970; the same in every attempt'}
     KeyOperation:
       type: string
       enum: [append, transfer, deposit, outgoing_transfer_or_deposit]
