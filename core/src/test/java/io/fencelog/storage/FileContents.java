@@ -106,6 +106,11 @@ public final class FileContents {
                             instanceof Command.Resolve resolve
                     && resolve.session().isKeyed()) {
                 items.add(new StoredKey(shard, KeyId.of(resolve.session(), resolve.firstSequence())));
+            } else if (commands.getType() == CommandType.FENCE_KEY.getId()
+                    && CommandType.FENCE_KEY.decodeBody(
+                                    commands.getData(), commands.getBodyIndex(), commands.getBodyLength())
+                            instanceof Command.FenceKey fence) {
+                items.add(new StoredKey(shard, fence.id()));
             }
         }
     }

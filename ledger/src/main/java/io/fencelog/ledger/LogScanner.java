@@ -98,6 +98,7 @@ final class LogScanner {
                         record.key(),
                         Arrays.copyOf(record.payload(), MAX_PAYLOAD_BYTES),
                         record.result(),
-                        record.idempotencyKey());
+                        record.idempotencyKey(),
+                        record.createdAtMillis());
     }
 }

@@ -34,6 +34,7 @@ final class CommittedLog {
 
     private final RecordHistory history;
     private final FenceModel fences;
+    private final KeyExpiryModel keyExpiries;
     private final List<LogEntry> entries = new ArrayList<>();
     private final LongArrayList stateHashes = new LongArrayList();
     private final LongArrayList endOffsets = new LongArrayList();
@@ -60,6 +61,7 @@ final class CommittedLog {
         state = new ShardState(shard, shardCount, machine);
         history = new RecordHistory(shard, new LedgerModel(shard, shardCount), coverage);
         fences = new FenceModel(coverage);
+        keyExpiries = new KeyExpiryModel(history);
         recordState();
     }
 
@@ -85,6 +87,10 @@ final class CommittedLog {
 
     long getEndOffset(long index) {
         return endOffsets.getLong((int) index);
+    }
+
+    KeyExpiryModel getKeyExpiries() {
+        return keyExpiries;
     }
 
     long getKeyCount(long index) {
@@ -203,6 +209,7 @@ final class CommittedLog {
     private void applyEntry(LogEntry entry) {
         entries.add(entry);
         boolean hadMessages = state.hasMessages();
+        int formatVersion = state.getFormatVersion();
         AppliedEntry applied = state.apply(entry, null);
         if (state.hasMessages() && !hadMessages) {
             excuseTrimmedTransfers();
@@ -210,6 +217,7 @@ final class CommittedLog {
         }
         history.addEntry(applied);
         fences.addEntry(applied);
+        keyExpiries.addEntry(applied, formatVersion);
         recordState();
         if (state.getFormatVersion() == ReplicatedFormat.V1) {
             Release.checkV1Entry(shard, entry);

@@ -7,7 +7,6 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.protocol.Setting;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,29 +67,5 @@ class KeyExpiryScenarioTest extends KeyScenario {
 
         assertThat(getHorizonMillis() - horizonMillis).isBetween(5000L, 12_000L + 60_000 / 16);
         assertThat(settle(payment.createAppend())).isEqualTo(Status.DUPLICATE);
-    }
-
-    private void setRetention(long retentionMillis) {
-        simulation.operator.setSetting(Setting.KEY_RETENTION_MILLIS, retentionMillis);
-        events.runFor(3500);
-        assertThat(cluster.getMetadata().getSetting(Setting.KEY_RETENTION_MILLIS))
-                .isEqualTo(retentionMillis);
-    }
-
-    private long getHorizonMillis() {
-        return cluster.getLog(SHARD).getState().getKeys().getHorizonMillis();
-    }
-
-    private KeyLookup lookUpOnLeader(KeyedPayment payment) {
-        CompletableFuture<KeyLookup> lookup = new CompletableFuture<>();
-        cluster.getNode(1)
-                .getProcess()
-                .getStorage()
-                .getShards()
-                .get(SHARD)
-                .getKeyIndex()
-                .lookUpKey(payment.getKeyId(), lookup::complete);
-        simulation.waitUntil("lookup-ends", lookup::isDone);
-        return lookup.join();
     }
 }

@@ -80,7 +80,7 @@ final class KeyScan {
         }
         pendingCount--;
         if (!(lookup instanceof KeyLookup.Settled settled)) {
-            if (!keyId.isExpired(findHorizonMillis())) {
+            if (!log.getKeyExpiries().isExpired(keyId, findHorizonMillis())) {
                 throw new Violation(
                         "keys-on-every-replica", "node=" + node.id + " answered " + lookup + " for requestId=" + id);
             }

@@ -6,8 +6,10 @@ import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.keys.KeyLookup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -69,6 +71,33 @@ abstract class KeyScenario extends Scenario {
         startNodes(nodeIds);
         commitPayments(1);
         events.runFor(3000);
+    }
+
+    final void setRetention(long retentionMillis) {
+        changeSetting(Setting.KEY_RETENTION_MILLIS, retentionMillis);
+    }
+
+    final void changeSetting(Setting setting, long value) {
+        simulation.operator.setSetting(setting, value);
+        events.runFor(3500);
+        assertThat(cluster.getMetadata().getSetting(setting)).isEqualTo(value);
+    }
+
+    final long getHorizonMillis() {
+        return cluster.getLog(SHARD).getState().getKeys().getHorizonMillis();
+    }
+
+    final KeyLookup lookUpOnLeader(KeyedPayment payment) {
+        CompletableFuture<KeyLookup> lookup = new CompletableFuture<>();
+        cluster.getNode(1)
+                .getProcess()
+                .getStorage()
+                .getShards()
+                .get(SHARD)
+                .getKeyIndex()
+                .lookUpKey(payment.getKeyId(), lookup::complete);
+        simulation.waitUntil("lookup-ends", lookup::isDone);
+        return lookup.join();
     }
 
     final List<String> listRuns(int nodeId) {

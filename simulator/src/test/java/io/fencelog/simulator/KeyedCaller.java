@@ -5,6 +5,7 @@ import io.fencelog.client.core.ClientCore;
 import io.fencelog.client.core.ClientEpoch;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import java.util.ArrayList;
@@ -61,6 +62,13 @@ final class KeyedCaller {
         if (context.drawChance(0.6)) {
             KeyedPayment payment =
                     context.drawChance(0.4) ? payments.get(payments.size() - 1) : context.drawElement(payments);
+            if (context.drawChance(0.1)) {
+                // As a tool does that knows only the key.
+                sendRequest(
+                        payment.payment().shard(),
+                        payment.withTime(KeyTimes.NO_TIME).createResolve(),
+                        reply -> {});
+            }
             Request request = switch (context.random().nextInt(6)) {
                 case 0 -> payment.createResolve();
                 case 1 -> payment.createConflictingAppend();

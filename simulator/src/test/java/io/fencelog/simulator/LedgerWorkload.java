@@ -23,7 +23,7 @@ final class LedgerWorkload {
     private final KeyedCaller keyedCaller;
     private final Map<Integer, List<IssuedHold>> holdsByShard = new HashMap<>();
 
-    private record IssuedHold(String key, LedgerOperation.Hold hold) {}
+    private record IssuedHold(String key, long createdAtMillis, LedgerOperation.Hold hold) {}
 
     LedgerWorkload(SimulationContext context, KeyedCaller keyedCaller, LongSupplier payees) {
         this.keyedCaller = keyedCaller;
@@ -65,9 +65,9 @@ final class LedgerWorkload {
                 1 + drawAmount() / 4,
                 context.drawDelay(context.drawChance(0.5) ? 100 : 10_000),
                 drawCurrency());
-        KeyedPayment payment = KeyedPayment.draw(context, Payment.create(context, hold, 0));
+        KeyedPayment payment = KeyedPayment.drawWithTime(context, Payment.create(context, hold, 0));
         keyedCaller.sendLater(payment, context.drawChance(0.3) ? context.drawDelay(200) : 0);
-        return new IssuedHold(payment.idempotencyKey(), hold);
+        return new IssuedHold(payment.idempotencyKey(), payment.createdAtMillis(), hold);
     }
 
     private LedgerOperation drawHoldEnd(IssuedHold issued) {
@@ -76,7 +76,7 @@ final class LedgerWorkload {
         // A UUID in upper case names the same hold, and any other key names none.
         String key = context.drawChance(0.1) ? issued.key().toUpperCase(Locale.ROOT) : issued.key();
         return context.drawChance(0.3)
-                ? new LedgerOperation.VoidHold(hold.account(), key, currency)
+                ? new LedgerOperation.VoidHold(hold.account(), key, currency, issued.createdAtMillis())
                 : new LedgerOperation.Capture(hold.account(), key, drawLegs(hold.amount() * 5 / 4), currency);
     }
 

@@ -60,6 +60,24 @@ class LostExpiryScenarioTest extends LostKeyScenario {
     }
 
     @Test
+    void lostKeyWithCreatedAtMillisAwaitsItsReplay() {
+        changeSetting(Setting.REQUIRE_KEY_TIME, 1);
+        stopSurvivor();
+        KeyedPayment lost =
+                KeyedPayment.createTimed(simulation.context, createPayment().payment());
+        assertThat(awaitAnswer(lost.createAppend())).isEqualTo(RecordVerdict.Status.APPLIED);
+        loseHistory();
+        operator.reconcileKeys();
+
+        assertThat(List.of(lost.createAppend(), lost.createResolve(), lost.createLookup()))
+                .map(this::awaitAnswer)
+                .containsOnly(ErrorCode.HISTORY_LOST);
+        assertThat(awaitAnswer(lost.withTime(0).createAppend())).isEqualTo(ErrorCode.INVALID_REQUEST);
+        assertThat(awaitAnswer(new Request.Replay(lost.createAppend()))).isEqualTo(RecordVerdict.Status.APPLIED);
+        assertThat(awaitAnswer(lost.createAppend())).isEqualTo(RecordVerdict.Status.DUPLICATE);
+    }
+
+    @Test
     void openShardRefusesALaterTimeForNewKeys() {
         stopSurvivor();
         loseHistory();

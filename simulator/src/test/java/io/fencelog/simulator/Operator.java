@@ -55,13 +55,20 @@ final class Operator {
             case 1 -> setSetting(Setting.LEADER_BALANCING, random.nextInt(2));
             case 2 -> setSetting(Setting.RETENTION_BYTES, random.nextInt(16 << 10));
             case 3 -> setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, random.nextInt(128 << 10, 1 << 20));
-            case 4 -> setSetting(Setting.KEY_RETENTION_MILLIS, random.nextInt(4) * 1000L);
+            case 4 -> setKeyExpiry(random.nextInt(4) * 1000L, random.nextInt(3) > 0);
             default -> sendRequest(shard, new Request.TransferLeader(nodeId), reply -> {});
         }
     }
 
     void setSetting(Setting setting, long value) {
         sendChange(new MetadataChange.SetSetting(cluster.getMetadata().version(), setting.getKey(), value));
+    }
+
+    private void setKeyExpiry(long retentionMillis, boolean requiresTime) {
+        sendChange(
+                new MetadataChange.SetSetting(
+                        cluster.getMetadata().version(), Setting.KEY_RETENTION_MILLIS.getKey(), retentionMillis),
+                () -> setSetting(Setting.REQUIRE_KEY_TIME, requiresTime ? 1 : 0));
     }
 
     void replaceNode(int nodeId) {

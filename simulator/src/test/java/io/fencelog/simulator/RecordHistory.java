@@ -89,6 +89,12 @@ final class RecordHistory {
         countSkippedBatches(entry);
     }
 
+    /** Lets a test reuse the idempotency key of {@code id}, which has expired. */
+    void forgetKey(RequestId id) {
+        recordById.remove(id);
+        neverIds.remove(id);
+    }
+
     /** Checks a never verdict, now and against every later record. */
     void checkNever(RequestId id) {
         if (isApplied(id)) {

@@ -1,10 +1,14 @@
 package io.fencelog.simulator;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.LogRecord;
 import io.fencelog.api.RequestId;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.Message;
@@ -13,6 +17,7 @@ import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.codec.MetadataCodec;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
@@ -72,17 +77,63 @@ final class ReplyChecker {
         return call.shard() == ClusterMetadata.METADATA_SHARD && call.request() instanceof Request.Query;
     }
 
+    /** Returns whether {@code reply} refuses a call for lack of {@code createdAtMillis}. */
+    static boolean isTimeRefusal(Reply reply) {
+        return reply instanceof Reply.Failure failure
+                && failure.code() == ErrorCode.INVALID_REQUEST
+                && failure.message().contains(Setting.REQUIRE_KEY_TIME.getKey());
+    }
+
+    private void checkExpiry(Reply.Failure failure) {
+        coverage.count(RareState.KEY_EXPIRED);
+        long horizonMillis = log.getState().getKeys().getHorizonMillis();
+        checkProperty(
+                "retained-keys-answered",
+                getKeyId().isExpired(horizonMillis) || KeyTimes.isExpired(getCreatedAtMillis(), horizonMillis),
+                failure);
+        checkKeyIsAbsent(failure);
+    }
+
+    /** A record that preceded the call counts as absent only once its key has expired. */
+    private void checkKeyIsAbsent(Reply.Failure failure) {
+        long offset = history.findOffset(getKeyId().toRequestId(call.shard()));
+        if (offset >= 0 && offset < arrivalEndOffset) {
+            checkProperty(
+                    "retained-keys-answered",
+                    log.getKeyExpiries()
+                            .isExpired(getKeyId(), log.getState().getKeys().getHorizonMillis()),
+                    failure);
+            if (!getKeyId().hasTime()) {
+                coverage.count(RareState.STORED_RANDOM_KEY_EXPIRED);
+            }
+        }
+    }
+
+    private long getCreatedAtMillis() {
+        if (call.request() instanceof Command.Append append) {
+            RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
+            batch.next();
+            return KeyedBatch.getCreatedAtMillis(batch, append.batch().length);
+        }
+        IdempotencyKey key = call.request() instanceof Command.Resolve resolve
+                ? resolve.key()
+                : ((Request.LookUpKey) call.request()).key();
+        return key == null ? KeyTimes.NO_TIME : key.createdAtMillis();
+    }
+
     private void checkFailure(Reply.Failure failure) {
+        if (isTimeRefusal(failure)) {
+            coverage.count(RareState.KEY_TIME_REQUIRED);
+            checkProperty(
+                    "valid-request-accepted",
+                    !getKeyId().hasTime() && getCreatedAtMillis() == KeyTimes.NO_TIME,
+                    failure);
+            return;
+        }
         switch (failure.code()) {
             case DISK_FULL -> coverage.count(RareState.DISK_FULL_REFUSAL);
             case OVERLOADED -> coverage.count(RareState.OVERLOADED_REFUSAL);
-            case KEY_EXPIRED -> {
-                coverage.count(RareState.KEY_EXPIRED);
-                checkProperty(
-                        "retained-keys-answered",
-                        getKeyId().isExpired(log.getState().getKeys().getHorizonMillis()),
-                        failure);
-            }
+            case KEY_EXPIRED -> checkExpiry(failure);
             case FENCED -> {
                 if (call.request() instanceof Command.Append append && append.settlesKey()) {
                     checkKeyedFence(KeyedBatch.findSender(append), failure);
@@ -165,8 +216,11 @@ final class ReplyChecker {
         }
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
-        return !ByteBuffer.wrap(append.batch(), batch.getPayloadIndex(), batch.getPayloadLength())
-                .equals(ByteBuffer.wrap(history.checkCommitted(id).payload()));
+        LogRecord record = history.checkCommitted(id);
+        long createdAtMillis = getCreatedAtMillis();
+        return (createdAtMillis != 0 && record.createdAtMillis() != 0 && createdAtMillis != record.createdAtMillis())
+                || !ByteBuffer.wrap(append.batch(), batch.getPayloadIndex(), batch.getPayloadLength())
+                        .equals(ByteBuffer.wrap(record.payload()));
     }
 
     private KeyId getKeyId() {

@@ -14,6 +14,7 @@ import io.fencelog.node.Node;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
@@ -155,7 +156,10 @@ final class RestoredCluster {
     private void checkRefused(LogRecord record, ErrorCode expectedCode) {
         Reply reply = resolveRequest(record);
         Object answer = reply instanceof Reply.Failure failure ? failure.code() : reply;
-        if (answer != ErrorCode.KEY_EXPIRED || !isExpired(record.requestId())) {
+        if (answer == ErrorCode.INVALID_REQUEST && record.createdAtMillis() == 0 && ReplyChecker.isTimeRefusal(reply)) {
+            return;
+        }
+        if (answer != ErrorCode.KEY_EXPIRED || !hasExpiredTime(record)) {
             BackupChecker.checkEqual("restored-loss-reported", answer, expectedCode);
         }
     }
@@ -176,10 +180,22 @@ final class RestoredCluster {
         }
     }
 
+    private boolean hasExpiredTime(LogRecord record) {
+        RequestId id = record.requestId();
+        long horizonMillis = getState(id.shard()).getKeys().getHorizonMillis();
+        return KeyId.isKeyEpoch(id.epoch())
+                && (KeyId.of(SessionId.of(id), id.sequence()).isExpired(horizonMillis)
+                        || KeyTimes.isExpired(record.createdAtMillis(), horizonMillis));
+    }
+
     private boolean isExpired(RequestId id) {
         return KeyId.isKeyEpoch(id.epoch())
-                && KeyId.of(SessionId.of(id), id.sequence())
-                        .isExpired(getState(id.shard()).getKeys().getHorizonMillis());
+                && original.cluster
+                        .getLog(id.shard())
+                        .getKeyExpiries()
+                        .isExpired(
+                                KeyId.of(SessionId.of(id), id.sequence()),
+                                getState(id.shard()).getKeys().getHorizonMillis());
     }
 
     private Reply resolveRequest(LogRecord record) {
@@ -190,7 +206,8 @@ final class RestoredCluster {
                 id.shard(),
                 record.idempotencyKey() == null
                         ? new Command.Resolve(SessionId.of(id), id.sequence(), 1)
-                        : new IdempotencyKey(record.key(), record.idempotencyKey()).createResolve(),
+                        : new IdempotencyKey(record.key(), record.idempotencyKey(), record.createdAtMillis())
+                                .createResolve(),
                 reply::complete);
         simulation.pollUntil("call-answered", reply::isDone);
         client.kill();

@@ -155,10 +155,11 @@ final class UnlinkChecker {
 
     private boolean isRequired(Item item) {
         if (item instanceof StoredKey key) {
-            ShardState committed = cluster.getLog(key.shard()).getState();
-            return acknowledgedKeys.contains(key)
-                    && !key.id().isExpired(committed.getKeys().getHorizonMillis())
-                    && !key.id().isExpired(horizonMillisByShard.getOrDefault(key.shard(), 0L));
+            CommittedLog committed = cluster.getLog(key.shard());
+            long horizonMillis = Math.max(
+                    committed.getState().getKeys().getHorizonMillis(),
+                    horizonMillisByShard.getOrDefault(key.shard(), 0L));
+            return acknowledgedKeys.contains(key) && !committed.getKeyExpiries().isExpired(key.id(), horizonMillis);
         }
         RequestId id = ((StoredRecord) item).id();
         CommittedLog log = cluster.getLog(id.shard());

@@ -1431,6 +1431,7 @@ components:
         payload: {$ref: '#/components/schemas/Base64'}
         result: {$ref: '#/components/schemas/Base64'}
         idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
+        createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
         transferRequestId: {type: string, description: "In a credit that the ledger delivered, the request ID of its transfer"}
         timestampMillis: {type: integer, format: int64}
     Shard:

@@ -9,6 +9,7 @@ import io.fencelog.client.LogOperations;
 import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
+import io.fencelog.protocol.KeyTimes;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -28,7 +29,7 @@ final class KeyedSender {
 
     private volatile boolean stopped;
 
-    private record KeyedTransfer(Transfer transfer, String idempotencyKey) {}
+    private record KeyedTransfer(Transfer transfer, String idempotencyKey, long createdAtMillis) {}
 
     KeyedSender(RunContext context) {
         this.context = context;
@@ -42,7 +43,8 @@ final class KeyedSender {
                 transfer,
                 Objects.requireNonNullElseGet(
                         transfer.findHoldKey(),
-                        () -> clients.idempotencyKeys().createKey(context.options.clientIdPrefix())));
+                        () -> clients.idempotencyKeys().createKey(context.options.clientIdPrefix())),
+                clients.idempotencyKeys() == KeyMode.TIMED ? System.currentTimeMillis() : KeyTimes.NO_TIME);
         sendAttempt(engine, keyed, listener);
         ThreadLocalRandom random = ThreadLocalRandom.current();
         if (random.nextDouble() < clients.duplicatesPerWrite()) {
@@ -66,20 +68,22 @@ final class KeyedSender {
     private void sendAttempt(LogOperations engine, KeyedTransfer keyed, Consumer<Verdict> listener) {
         Transfer transfer = keyed.transfer;
         long invokeMicros = context.clock.getMicros();
-        engine.append(transfer.key(), transfer.payload(), keyed.idempotencyKey).whenComplete((answer, failure) -> {
-            if (failure != null) {
-                context.measurements.recordError(failure);
-            }
-            Outcome outcome =
-                    failure == null ? answer : new Unknown(engine.getRequestId(transfer.key(), keyed.idempotencyKey));
-            context.measurements.recordStages(outcome.requestId(), transfer, invokeMicros);
-            context.recorder.recordWrite(transfer, outcome.requestId(), invokeMicros, outcome);
-            if (outcome instanceof Verdict verdict) {
-                listener.accept(verdict);
-            } else {
-                context.scheduleRetry(() -> repeatTransfer(keyed, listener));
-            }
-        });
+        engine.append(transfer.key(), transfer.payload(), keyed.idempotencyKey, keyed.createdAtMillis)
+                .whenComplete((answer, failure) -> {
+                    if (failure != null) {
+                        context.measurements.recordError(failure);
+                    }
+                    Outcome outcome = failure == null
+                            ? answer
+                            : new Unknown(engine.getRequestId(transfer.key(), keyed.idempotencyKey));
+                    context.measurements.recordStages(outcome.requestId(), transfer, invokeMicros);
+                    context.recorder.recordWrite(transfer, outcome.requestId(), invokeMicros, outcome);
+                    if (outcome instanceof Verdict verdict) {
+                        listener.accept(verdict);
+                    } else {
+                        context.scheduleRetry(() -> repeatTransfer(keyed, listener));
+                    }
+                });
     }
 
     private void repeatTransfer(KeyedTransfer keyed, Consumer<Verdict> listener) {

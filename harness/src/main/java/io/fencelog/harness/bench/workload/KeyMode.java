@@ -15,7 +15,9 @@ public enum KeyMode {
     /** UUIDv4. */
     RANDOM,
     /** UUIDv7. */
-    ORDERED;
+    ORDERED,
+    /** UUIDv4, sent with {@code createdAtMillis}. */
+    TIMED;
 
     /** Returns a new key. It does not depend on the workload's seed, because two runs may have the same. */
     public String createKey(String clientIdPrefix) {

@@ -134,6 +134,9 @@ final class WorkloadParser {
                 throw root.createError(key, "0 unless idempotencyKeys is random or ordered");
             }
         }
+        if (keys == KeyMode.TIMED && root.getDouble("cardShare", 1) > 0) {
+            throw root.createError("cardShare", "0 if idempotencyKeys is timed");
+        }
         return new Workload.Clients(
                 root.getInt("clients", 1, MAX_CLIENTS),
                 root.getDouble("clientRestartsPerSecond", 100_000),

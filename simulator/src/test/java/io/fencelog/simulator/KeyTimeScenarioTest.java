@@ -1,0 +1,220 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.api.ErrorCode;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.RecordVerdict.Status;
+import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Keys that expire by {@code createdAtMillis}. Each test starts with {@code requireKeyTime}, and without a retention. */
+class KeyTimeScenarioTest extends KeyScenario {
+    private static final long ACCOUNT = LedgerModel.findAccounts(SHARD, 1)[0];
+
+    @BeforeEach
+    void requireTimes() {
+        changeSetting(Setting.REQUIRE_KEY_TIME, 1);
+    }
+
+    @Test
+    void expiredKeysLeaveTheDiskAndNoLeaderPaysThemAgain() {
+        KeyedPayment paid = commitKeys(100, this::createTimed).get(0);
+        KeyedPayment cancelled = createTimed();
+        assertThat(settle(cancelled.createResolve())).isEqualTo(Status.NEVER);
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        long storedBytes = getReplica(1).getKeyIndex().getUsage().diskBytes();
+        expireKeysSoFar();
+        assertThat(getReplica(1).getKeyIndex().getUsage().diskBytes()).isLessThan(storedBytes / 2);
+
+        setRetention(0);
+        changeSetting(Setting.REQUIRE_KEY_TIME, 0);
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        crashNodes(ALL_NODE_IDS);
+        startNodes(ALL_NODE_IDS);
+        for (int leaderId : List.of(2, 3)) {
+            callWithRetries(new Request.TransferLeader(leaderId), SHARD);
+            for (KeyedPayment payment : List.of(paid, cancelled)) {
+                assertAnswers(payment, ErrorCode.KEY_EXPIRED);
+                assertAnswers(payment.withTime(KeyTimes.NO_TIME), ErrorCode.INVALID_REQUEST);
+            }
+        }
+        assertDuplicates(commitKeys(1, this::createTimed));
+    }
+
+    @Test
+    void onlyKeysThatWereStoredUnderTheSettingExpire() {
+        assertAnswers(createKeyed(), ErrorCode.INVALID_REQUEST);
+        commitKeys(1, this::createOrdered);
+        changeSetting(Setting.REQUIRE_KEY_TIME, 0);
+        KeyedPayment timed = commitKeys(1, this::createTimed).get(0);
+        KeyedPayment cancelled = createTimed();
+        settle(cancelled.createResolve());
+        KeyedPayment unsent = createTimed();
+        expireKeysSoFar();
+
+        assertAnswers(timed, Status.DUPLICATE);
+        assertAnswers(cancelled, Status.NEVER);
+        assertAnswers(unsent, ErrorCode.KEY_EXPIRED);
+        KeyedPayment untimed = commitKeys(1, this::createKeyed).get(0);
+        changeSetting(Setting.REQUIRE_KEY_TIME, 1);
+        assertAnswers(untimed, Status.DUPLICATE);
+        assertAnswers(untimed.withTime(timed.createdAtMillis()), Status.DUPLICATE);
+    }
+
+    @Test
+    void onlyAnAppendComparesTimesAndNoTimeNarrowsALookup() {
+        setRetention(3_600_000);
+        KeyedPayment paid = commitKeys(1, this::createTimed).get(0);
+        KeyedPayment ancient = paid.withTime(paid.createdAtMillis() - SimulatedClock.YEAR_MILLIS);
+
+        assertThat(callOnce(ancient.createAppend())).isEqualTo(Status.PAYLOAD_MISMATCH);
+        assertThat(List.of(ancient.createResolve(), ancient.createLookup()))
+                .map(this::callOnce)
+                .containsOnly(Status.DUPLICATE);
+        assertAnswers(paid.withTime(KeyTimes.NO_TIME), Status.DUPLICATE);
+    }
+
+    @Test
+    void keyOutlastsBothItsOwnTimeAndItsLoggedTime() {
+        KeyedPayment late = createTimed();
+        KeyedPayment early = createTimed().withTime(late.createdAtMillis() + 3_600_000);
+        settle(early.createAppend());
+        setRetention(30_000);
+        events.runFor(20_000);
+        assertThat(settle(late.createAppend())).isEqualTo(Status.APPLIED);
+
+        simulation.pollUntil("time-expires", () -> getHorizonMillis() > late.createdAtMillis() + 5000);
+
+        assertDuplicates(List.of(late, early));
+    }
+
+    @Test
+    void applyRefusesWhatExpiredAfterItsLookup() {
+        KeyedPayment payment = createTimed();
+        CompletableFuture<Reply> append = new CompletableFuture<>();
+        cluster.getNode(1).getProcess().submit(node -> {
+            getReplica(1).propose(new Command.ExpireKeys(payment.createdAtMillis() + 2, 1));
+            getReplica(1).serve(payment.createAppend(), append::complete);
+        });
+
+        assertThat(awaitAnswer(append)).isEqualTo(ErrorCode.KEY_EXPIRED);
+    }
+
+    @Test
+    void jumpOfEveryClockExpiresNoKey() {
+        setRetention(60_000);
+        KeyedPayment payment = commitKeys(1, this::createTimed).get(0);
+        cluster.getNodes().forEach(node -> node.clock.shiftWallClock(SimulatedClock.YEAR_MILLIS));
+        events.runFor(10_000);
+
+        assertAnswers(payment, Status.DUPLICATE);
+    }
+
+    @Test
+    void reusedKeyKeepsItsLaterVerdictAlsoAfterARestoration() {
+        KeyedPayment first = commitKeys(1, this::createTimed).get(0);
+        KeyedPayment second = reuseKey(first);
+        assertThat(settle(second.createAppend())).isEqualTo(Status.APPLIED);
+        saveSnapshot(1);
+        assertThat(getReplica(1).getKeyIndex().hasAbandonedKeys()).isFalse();
+        assertDuplicates(List.of(second));
+
+        loseRuns(ALL_NODE_IDS);
+        callWithRetries(createAbandonment(2), SHARD);
+
+        assertDuplicates(List.of(second));
+        assertThat(callOnce(second.withTime(first.createdAtMillis()).createAppend()))
+                .isEqualTo(Status.PAYLOAD_MISMATCH);
+        expireKeysSoFar();
+        assertAnswers(second, ErrorCode.KEY_EXPIRED);
+    }
+
+    @Test
+    void fenceWithALaterTimeAnswersNoNeverToThePaidRequest() {
+        KeyedPayment paid = commitKeys(1, this::createTimed).get(0);
+        assertThat(settle(reuseKey(paid).createResolve())).isEqualTo(Status.NEVER);
+
+        assertAnswers(paid, ErrorCode.KEY_EXPIRED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void keyOfAnOpenHoldDoesNotExpire(boolean isOrdered) {
+        Payment payment = Payment.create(simulation.context, new LedgerOperation.Hold(ACCOUNT, 1, 20_000, null), 0);
+        KeyedPayment hold = isOrdered
+                ? KeyedPayment.createOrdered(simulation.context, payment)
+                : KeyedPayment.createTimed(simulation.context, payment);
+        settle(hold.createAppend());
+        commitKeys(100, this::createTimed);
+        saveSnapshot(1);
+        expireKeysSoFar();
+        assertAnswers(hold, Status.DUPLICATE);
+
+        events.runFor(20_000);
+
+        assertAnswers(hold, ErrorCode.KEY_EXPIRED);
+    }
+
+    @Test
+    void voidOfAnAbsentHoldNeedsTheTimeOfThatHold() {
+        KeyedPayment hold = KeyedPayment.createTimed(
+                simulation.context,
+                Payment.create(simulation.context, new LedgerOperation.Hold(ACCOUNT, 1, 1000, null), 0));
+        // The checks of a socket's replies would take this for a refusal of the void's own key.
+        CompletableFuture<Reply> refusal = new CompletableFuture<>();
+        getReplica(1).serve(createVoid(hold.withTime(KeyTimes.NO_TIME)), refusal::complete);
+        assertThat(awaitAnswer(refusal)).isEqualTo(ErrorCode.INVALID_REQUEST);
+
+        assertThat(settle(createVoid(hold))).isEqualTo(Status.APPLIED);
+
+        assertThat(settle(hold.createAppend())).isEqualTo(Status.NEVER);
+    }
+
+    private Request createVoid(KeyedPayment hold) {
+        LedgerOperation operation =
+                new LedgerOperation.VoidHold(ACCOUNT, hold.idempotencyKey(), null, hold.createdAtMillis());
+        return KeyedPayment.createTimed(simulation.context, Payment.create(simulation.context, operation, 0))
+                .createAppend();
+    }
+
+    private KeyedPayment createTimed() {
+        return KeyedPayment.createTimed(simulation.context, createPayment(SHARD));
+    }
+
+    /** Expires {@code payment}, stops the expiry, and returns a new payment with its key. */
+    private KeyedPayment reuseKey(KeyedPayment payment) {
+        expireKeysSoFar();
+        setRetention(0);
+        cluster.getHistory(SHARD).forgetKey(payment.getRequestId());
+        Payment next = Payment.create(
+                simulation.context, LedgerOperation.decode(payment.payment().payload()), 0);
+        return new KeyedPayment(next, payment.idempotencyKey(), SimulatedClock.getTrueWallMillis(events));
+    }
+
+    private void expireKeysSoFar() {
+        long nowMillis = SimulatedClock.getTrueWallMillis(events);
+        setRetention(2000);
+        simulation.pollUntil("keys-expire", () -> getHorizonMillis() > nowMillis + 500);
+        events.runFor(500);
+    }
+
+    private void assertAnswers(KeyedPayment payment, Object expected) {
+        assertThat(List.of(payment.createAppend(), payment.createResolve(), payment.createLookup()))
+                .map(this::callOnce)
+                .containsOnly(expected);
+    }
+
+    private Object callOnce(Request request) {
+        return awaitAnswer(sendCall(cluster.findLeader(SHARD).orElseThrow().id, request));
+    }
+}
