@@ -20,6 +20,7 @@ import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
 
 /** Runs on a data directory in which release 0.4.0 transferred 10 from account 1 to account 4 under {@link #PAID_KEY}. */
 class KeyCommandsTest {
@@ -49,6 +50,26 @@ class KeyCommandsTest {
     @AfterAll
     static void closeCluster() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void everyKeyedCommandTakesATime() {
+        long nowMillis = System.currentTimeMillis();
+        String time = " --created-at-millis " + nowMillis;
+        String earlierTime = " --created-at-millis 1600000000000";
+        runCommand(ExitCodes.SUCCESS, "ledger deposit 7 5 --idempotency-key timed" + time);
+
+        assertThat(runCommand(ExitCodes.SUCCESS, "read --key 7")).contains("createdAtMillis=" + nowMillis);
+        runCommand(ExitCodes.FAILURE, "ledger deposit 7 5 --idempotency-key timed" + earlierTime);
+        // That time precedes --new-keys-since.
+        for (String command : List.of("keys lookup --account 7", "resolve --account 7", "append 7 x")) {
+            runCommand(ExitCodes.FAILURE, command + " --idempotency-key absent" + earlierTime);
+        }
+        runCommand(ExitCodes.FAILURE, "ledger void 7 absent --hold-created-at-millis 1600000000000");
+        runCommand(CommandLine.ExitCode.USAGE, "ledger deposit 7 5" + time);
+        runCommand(
+                CommandLine.ExitCode.USAGE,
+                "ledger deposit 7 5 --idempotency-key seconds --created-at-millis 1600000000");
     }
 
     @Test

@@ -3,8 +3,8 @@ package io.fencelog.protocol;
 import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.regex.Pattern;
 
@@ -158,10 +158,11 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
         return timeMillis;
     }
 
+    /** A native provider may have precedence for TLS. For such short inputs, its JNI calls cost more than the JDK's intrinsic. */
     private static MessageDigest createDigest() {
         try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
+            return MessageDigest.getInstance("SHA-256", "SUN");
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JVM lacks algorithm=SHA-256", e);
         }
     }

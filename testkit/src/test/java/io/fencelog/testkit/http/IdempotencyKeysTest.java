@@ -68,6 +68,51 @@ class IdempotencyKeysTest {
     }
 
     @Test
+    void everyKeyedCallTakesCreatedAtMillis() throws Exception {
+        try (EmbeddedCluster own = EmbeddedCluster.builder()
+                .nodes(1)
+                .shards(1)
+                .stateMachine("ledger")
+                .start()) {
+            JsonClient node = JsonClient.of(own, 1);
+            String time = "createdAtMillis=" + System.currentTimeMillis();
+            String field = "'" + time.replace("=", "':");
+            node.call(node.addCondition("PUT /v1/config/requireKeyTime", "{'value':1}"), "{'value':1}")
+                    .assertSuccess();
+            node.callUntil("GET /v1/lookup?key=1&idempotencyKey=a", "", response -> response.status() == 400);
+
+            node.withKeys("a").call(DEPOSITS, "{'account':1,'amount':5}").assertError(400, "INVALID_REQUEST");
+            node.call("GET /v1/lookup?key=1&idempotencyKey=a&" + time).assertError(404, "NOT_FOUND");
+            node.call("GET /v1/ledger/accounts/1/postings/a?" + time).assertError(404, "NOT_FOUND");
+            node.withKeys("a")
+                    .call(DEPOSITS, "{'account':1,'amount':5," + field + "}")
+                    .assertSuccess();
+            node.withKeys("a")
+                    .call(DEPOSITS, "{'account':1,'amount':5,'createdAtMillis':1700000000000}")
+                    .assertError(409, "PAYLOAD_MISMATCH");
+            node.withKeys("b")
+                    .call(DEPOSITS, "{'account':1,'amount':5,'createdAtMillis':1700000000}")
+                    .assertError(400, "INVALID_REQUEST");
+            node.call("POST /v1/resolve", "{'key':'1','idempotencyKey':'c'," + field + "}")
+                    .assertSuccess();
+            node.call("POST /v1/ledger/resolve", "{'account':1,'idempotencyKey':'d'," + field + "}")
+                    .assertSuccess();
+            node.withKeys("e")
+                    .call("POST /v1/append", "{'key':'1','payload':''," + field + "}")
+                    .assertSuccess();
+            String voidFields = "{'account':1,'holdKey':'h'," + field;
+            node.withKeys("f").call("POST /v1/ledger/voids", voidFields + "}").assertError(400, "INVALID_REQUEST");
+            node.withKeys("f")
+                    .call("POST /v1/ledger/voids", voidFields + "," + field.replace("created", "holdCreated") + "}")
+                    .assertSuccess();
+
+            JsonNode record =
+                    node.call("GET /v1/shards/0/records").assertSuccess().at("/records/0");
+            assertThat("createdAtMillis=" + record.get("createdAtMillis")).isEqualTo(time);
+        }
+    }
+
+    @Test
     void keyInTheBodyEqualsKeyInTheHeader() throws Exception {
         JsonClient node = JsonClient.of(cluster, 1);
         String deposit = "{'idempotencyKey':'in-body','account':104,'amount':1}";
