@@ -64,7 +64,7 @@ final class Operator {
         sendChange(new MetadataChange.SetSetting(cluster.getMetadata().version(), setting.getKey(), value));
     }
 
-    private void setKeyExpiry(long retentionMillis, boolean requiresTime) {
+    void setKeyExpiry(long retentionMillis, boolean requiresTime) {
         sendChange(
                 new MetadataChange.SetSetting(
                         cluster.getMetadata().version(), Setting.KEY_RETENTION_MILLIS.getKey(), retentionMillis),

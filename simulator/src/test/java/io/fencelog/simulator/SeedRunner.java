@@ -72,8 +72,8 @@ public final class SeedRunner {
         try {
             SplittableRandom random = new SplittableRandom(seed);
             Simulation simulation = switch (mix) {
-                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed), false);
-                case LEDGER -> simulateDefault(random, Release.CURRENT, true);
+                case DEFAULT -> simulateDefault(random, selectFoundingRelease(seed), false, seed % 10 == 7);
+                case LEDGER -> simulateDefault(random, Release.CURRENT, true, seed % 3 == 0);
                 case GENERATIONS -> GenerationSchedule.simulate(random);
                 case ARCHIVE -> ArchiveSchedule.simulate(random);
                 case CHAOS -> simulateChaos(random);
@@ -147,7 +147,7 @@ public final class SeedRunner {
     }
 
     private static Simulation simulateDefault(
-            SplittableRandom random, Release foundingRelease, boolean usesAllOperations) {
+            SplittableRandom random, Release foundingRelease, boolean usesAllOperations, boolean expiresKeys) {
         Profile profile = Profile.draw(random);
         Simulation simulation = new Simulation(profile, random, foundingRelease);
         Upgrade upgrade = new Upgrade(simulation);
@@ -159,6 +159,10 @@ public final class SeedRunner {
         FaultSchedule faults = new FaultSchedule(simulation, workload);
         BackupSchedule backups = random.nextInt(3) == 0 ? new BackupSchedule(simulation) : null;
         events.runFor(random.nextLong(600));
+        if (expiresKeys) {
+            simulation.operator.setKeyExpiry(random.nextLong(200, 2000), true);
+            events.runFor(random.nextLong(2000));
+        }
         faults.injectFaults(random.nextLong(1000, random.nextInt(40) == 0 ? 60_000 : 8000));
         if (foundingRelease != Release.CURRENT && random.nextInt(4) > 0) {
             upgrade.restartNodes();

@@ -1,5 +1,6 @@
 package io.fencelog.harness.bench.load;
 
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.Unknown;
