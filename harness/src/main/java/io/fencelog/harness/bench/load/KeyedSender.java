@@ -1,6 +1,5 @@
 package io.fencelog.harness.bench.load;
 
-import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.Outcome;
 import io.fencelog.api.Unknown;
@@ -8,6 +7,7 @@ import io.fencelog.api.Verdict;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.LogOperations;
 import io.fencelog.harness.bench.context.RunContext;
+import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.protocol.KeyTimes;
