@@ -6,6 +6,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -49,6 +50,15 @@ class KeyTimeScenarioTest extends KeyScenario {
             }
         }
         assertDuplicates(commitKeys(1, this::createTimed));
+    }
+
+    @Test
+    void endedSenderOfAnExpiredKeyIsNotToldThatItWasFenced() {
+        KeyedPayment paid = commitKeys(1, this::createTimed).get(0);
+        callWithRetries(new Command.Close(SESSION), SHARD);
+        expireKeysSoFar();
+
+        assertThat(callOnce(KeyedBatch.addSender(paid.createAppend(), SESSION))).isEqualTo(ErrorCode.KEY_EXPIRED);
     }
 
     @Test

@@ -97,6 +97,17 @@ public final class KeyRequests implements LeaderTask {
         return sender == null ? null : state.findFence(sender);
     }
 
+    /** Like {@link #findSenderFence}, for an absent key. It may have committed and expired, so a refusal of its time comes first. */
+    private Reply.@Nullable Failure findFenceOrExpiry(Command.Append append) {
+        Reply.Failure fence = findSenderFence(append);
+        return fence == null ? null : Objects.requireNonNullElse(findTimeRefusal(append), fence);
+    }
+
+    Reply.@Nullable Failure findTimeRefusal(Command.Append append) {
+        KeySearch search = KeySearch.ofBatch(append.batch(), state.getKeySpellings());
+        return findTimeRefusal(search.id(), search.createdAtMillis());
+    }
+
     /** See {@link KeyTimeRules#findAbsenceRefusal}. It precedes the proposal of every absent key. */
     Reply.@Nullable Failure findTimeRefusal(KeyId id, long createdAtMillis) {
         return times.findAbsenceRefusal(id, createdAtMillis);
@@ -322,7 +333,7 @@ public final class KeyRequests implements LeaderTask {
                 return;
             }
             boolean isAbsent = lookup == KeyLookup.Missing.ABSENT || lookup == KeyLookup.Missing.AWAITING_REPLAY;
-            Reply reply = isAbsent && command instanceof Command.Append append ? findSenderFence(append) : null;
+            Reply reply = isAbsent && command instanceof Command.Append append ? findFenceOrExpiry(append) : null;
             reply = reply == null ? findReply(search, lookup, command, isReplay) : reply;
             reply = reply == null ? findRefusal() : reply;
             // `--new-keys-since` ends the refusal of a key by its time, but that of a possible orphan must be

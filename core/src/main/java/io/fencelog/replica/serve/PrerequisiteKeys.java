@@ -62,8 +62,9 @@ public final class PrerequisiteKeys {
     }
 
     private Reply.@Nullable Failure findRefusal(Command.Append append, boolean isReplay) {
-        Reply.Failure fence = keys.findSenderFence(append);
-        return fence == null ? state.findKeyedRefusal(append.batch(), isReplay) : fence;
+        Reply.Failure refusal = keys.findTimeRefusal(append);
+        refusal = refusal == null ? keys.findSenderFence(append) : refusal;
+        return refusal == null ? state.findKeyedRefusal(append.batch(), isReplay) : refusal;
     }
 
     /** An expired key cannot commit any more, so it needs no verdict. */
