@@ -210,12 +210,13 @@ final class CommittedLog {
         entries.add(entry);
         boolean hadMessages = state.hasMessages();
         int formatVersion = state.getFormatVersion();
+        int machineVersion = state.getMachineVersion();
         AppliedEntry applied = state.apply(entry, null);
         if (state.hasMessages() && !hadMessages) {
             excuseTrimmedTransfers();
             history.getLedger().refuseClientCreditsFrom(findUpgradeOffset(applied));
         }
-        history.addEntry(applied);
+        history.addEntry(applied, machineVersion);
         fences.addEntry(applied);
         keyExpiries.addEntry(applied, formatVersion);
         recordState();

@@ -1,26 +1,29 @@
-package io.fencelog.server.http;
+package io.fencelog.ledger.client;
 
 import io.fencelog.api.LogRecord;
 import io.fencelog.ledger.CreditOrigin;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerResult;
+import io.fencelog.ledger.Leg;
+import io.fencelog.ledger.StatementEntry;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The decoded form of a ledger record, shared by the HTTP API and the command line. */
+/** The fields of records, events and statements, as the HTTP API and the command line show them. */
 public final class LedgerFields {
+    private static final String TRANSFER_KEY_FIELD = "transferIdempotencyKey";
+
     private LedgerFields() {}
 
     /** Returns the operation's fields in order, with the memo as bytes, or no field for a malformed payload. */
     public static Map<String, Object> decodeRecord(LogRecord record) {
         Map<String, Object> fields = new LinkedHashMap<>();
-        LedgerOperation operation;
-        try {
-            operation = LedgerOperation.decode(record.payload());
-        } catch (IllegalArgumentException malformed) {
+        LedgerOperation operation = decodeOperation(record).orElse(null);
+        if (operation == null) {
             return fields;
         }
         LedgerResult result = LedgerResult.decode(record.result());
@@ -42,14 +45,80 @@ public final class LedgerFields {
         return fields;
     }
 
+    public static Map<String, Object> describeEvents(EventPage page) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put(
+                "events",
+                page.events().stream().map(LedgerFields::describeEvent).toList());
+        fields.put("nextCursor", page.nextCursor().toString());
+        fields.put("hasMore", page.hasMore());
+        return fields;
+    }
+
+    public static Map<String, Object> describeEvent(LedgerEvent event) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("shard", event.getShard());
+        fields.put("offset", event.record().offset());
+        fields.put("timestampMillis", event.record().timestampMillis());
+        fields.put("requestId", event.record().requestId().toString());
+        putOptional(fields, "idempotencyKey", event.idempotencyKey());
+        fields.putAll(decodeRecord(event.record()));
+        // Only some credits have it, and idempotencyKey has the same value.
+        fields.remove(TRANSFER_KEY_FIELD);
+        fields.put("result", event.decodeResult().status().getText());
+        return fields;
+    }
+
+    public static Map<String, Object> describeStatement(Statement statement) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("account", statement.account());
+        putOptional(fields, "currency", statement.currency());
+        fields.put(
+                "entries",
+                statement.entries().stream().map(LedgerFields::describeEntry).toList());
+        putOptional(fields, "nextBefore", statement.nextBefore());
+        putOptional(
+                fields,
+                "historyCut",
+                statement.historyCut() == null ? null : statement.historyCut().getText());
+        return fields;
+    }
+
+    public static Map<String, Object> describeEntry(StatementEntry entry) {
+        Map<String, Object> fields = new LinkedHashMap<>();
+        fields.put("offset", entry.offset());
+        fields.put("timestampMillis", entry.timestampMillis());
+        fields.put("operation", entry.operation());
+        fields.put("amount", entry.amount());
+        fields.put("balanceAfter", entry.balanceAfter());
+        putOptional(fields, "debitAccount", entry.debitAccount());
+        putLegs(fields, entry.legs());
+        putOptional(fields, "idempotencyKey", entry.idempotencyKey());
+        putOptional(fields, "holdKey", entry.holdKey());
+        putOptional(fields, "requestId", Objects.toString(entry.requestId(), null));
+        return fields;
+    }
+
+    static Optional<LedgerOperation> decodeOperation(LogRecord record) {
+        try {
+            return Optional.of(LedgerOperation.decode(record.payload()));
+        } catch (IllegalArgumentException malformed) {
+            return Optional.empty();
+        }
+    }
+
+    private static void putLegs(Map<String, Object> fields, List<Leg> legs) {
+        if (legs.size() == 1) {
+            fields.put("creditAccount", legs.get(0).creditAccount());
+        } else if (!legs.isEmpty()) {
+            fields.put("legs", legs);
+        }
+    }
+
     private static void putOperation(Map<String, Object> fields, LedgerOperation operation) {
         if (operation instanceof LedgerOperation.Payment payment) {
             fields.put("debitAccount", payment.debitAccount());
-            if (payment.legs().size() == 1) {
-                fields.put("creditAccount", payment.legs().get(0).creditAccount());
-            } else {
-                fields.put("legs", payment.legs());
-            }
+            putLegs(fields, payment.legs());
         } else {
             fields.put("account", operation.getKeyAccount());
         }
@@ -79,7 +148,7 @@ public final class LedgerFields {
         fields.put("debitAccount", origin.debitAccount());
         fields.put("transferOffset", origin.transferOffset());
         putOptional(fields, "transferRequestId", Objects.toString(origin.transferRequestId(), null));
-        putOptional(fields, "transferIdempotencyKey", origin.idempotencyKey());
+        putOptional(fields, TRANSFER_KEY_FIELD, origin.idempotencyKey());
         putOptional(fields, "holdKey", origin.holdKey());
         if (origin.legCount() > 1) {
             fields.put("legIndex", origin.legIndex());
