@@ -19,7 +19,6 @@ import io.fencelog.storage.keys.KeyRun;
 import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
-import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -48,20 +47,18 @@ public final class IndexBenchmark {
     private static final int MAX_PENDING_LOOKUPS = 2048;
     private static final int MAX_LOOKUPS_PER_ITERATION = 256;
 
+    /** The new keys of one call, which all belong to one shard. */
+    private static final int BATCH_KEYS = 16;
+
     /** The default {@code snapshotIntervalBytes}, in records of 128 bytes. */
     private static final int SNAPSHOT_INTERVAL_KEYS = 131_072;
 
+    private static final long ABSENT_OFFSET = -1;
     private static final int IDLE_MILLIS = 2000;
     private static final int MIN_EVICTED_FILE_BYTES = 4 << 20;
     private static final int POSIX_FADV_DONTNEED = 4;
     private static final KeyLookup.Settled VERDICT = new KeyLookup.Settled(1, new byte[16], new byte[1]);
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-
-    /** Release 0.5.0 starts each lookup at once. */
-    private static final Method START_SEARCHES = Arrays.stream(KeyIndexes.class.getMethods())
-            .filter(method -> method.getName().equals("startSearches"))
-            .findFirst()
-            .orElse(null);
 
     private final Path directory;
     private final StorageThreads threads;
@@ -177,12 +174,10 @@ public final class IndexBenchmark {
             long dueCount = rate == 0 ? Long.MAX_VALUE : (long) (rate * (nowNanos - startNanos) / 1e9);
             long endCount = node.getBacklogBytes() > 0 ? startedCount : Math.min(dueCount, finishedCount + MAX_PENDING_LOOKUPS);
             boolean isBehind = endCount > startedCount + MAX_LOOKUPS_PER_ITERATION;
-            for (int count = 0; count < MAX_LOOKUPS_PER_ITERATION && startedCount < endCount; count++) {
-                startLookup(fields[0], rate == 0 ? nowNanos : startNanos + (long) (startedCount * 1e9 / rate));
+            for (int count = 0; count < MAX_LOOKUPS_PER_ITERATION && startedCount + BATCH_KEYS <= endCount; count += BATCH_KEYS) {
+                startBatch(fields[0], rate == 0 ? nowNanos : startNanos + (long) ((startedCount + BATCH_KEYS) * 1e9 / rate));
             }
-            if (START_SEARCHES != null) {
-                START_SEARCHES.invoke(node);
-            }
+            node.startSearches();
             threads.runIteration(isBehind ? 0 : 200, this::runTick);
         }
         threads.runUntil(() -> finishedCount == startedCount, this::runTick);
@@ -209,22 +204,35 @@ public final class IndexBenchmark {
         isCold = false;
     }
 
+    private void startBatch(String keys, long dueNanos) {
+        if (keys.equals("stored")) {
+            for (int count = 0; count < BATCH_KEYS; count++) {
+                long[] stored = sample.get(random.nextInt(sample.size()));
+                startLookup((int) stored[0], new KeyId(stored[1], stored[2], stored[3]), stored[4], false, dueNanos);
+            }
+            return;
+        }
+        int shard = random.nextInt(indexes.length);
+        KeyId[] ids = new KeyId[BATCH_KEYS];
+        Arrays.setAll(ids, index -> new KeyId(
+                keys.equals("ordered") ? System.currentTimeMillis() - random.nextInt(50) : KeyTimes.NO_TIME,
+                random.nextLong() >>> 8,
+                random.nextLong() >>> 5));
+        for (KeyId id : ids) {
+            indexes[shard].prefetchKey(id.timeMillis(), id.highBits(), id.lowBits());
+        }
+        for (KeyId id : ids) {
+            startLookup(shard, id, ABSENT_OFFSET, !keys.equals("absent"), dueNanos);
+        }
+    }
+
     /** Timing every lookup would take as long as the lookup. */
-    private void startLookup(String keys, long dueNanos) {
+    private void startLookup(int shard, KeyId id, long expectedOffset, boolean addsKey, long dueNanos) {
         boolean isTimed = startedCount++ % 64 == 63;
-        long[] stored = keys.equals("stored") ? sample.get(random.nextInt(sample.size())) : null;
-        int shard = stored != null ? (int) stored[0] : random.nextInt(indexes.length);
-        KeyId id = stored != null
-                ? new KeyId(stored[1], stored[2], stored[3])
-                : new KeyId(
-                        keys.equals("ordered") ? System.currentTimeMillis() - random.nextInt(50) : KeyTimes.NO_TIME,
-                        random.nextLong() >>> 8,
-                        random.nextLong() >>> 5);
-        boolean addsKey = stored == null && !keys.equals("absent");
         indexes[shard].lookUpKey(id, lookup -> {
-            if (stored == null
+            if (expectedOffset == ABSENT_OFFSET
                     ? lookup != KeyLookup.Missing.ABSENT
-                    : !(lookup instanceof KeyLookup.Settled settled && settled.offset() == stored[4])) {
+                    : !(lookup instanceof KeyLookup.Settled settled && settled.offset() == expectedOffset)) {
                 throw new IllegalStateException("id=" + id + " has the wrong lookup=" + lookup);
             }
             finishedCount++;

@@ -46,6 +46,10 @@ public final class KeyIndex {
 
     private long gapsVersion;
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchKey}. */
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
     /** The resources that an index uses. */
     public record Usage(int runCount, long diskBytes, long memoryBytes) {}
 
@@ -197,6 +201,15 @@ public final class KeyIndex {
         }
         node.searcher.addSearch(new RunSearch(view, id.clone(), passesMemoryFilter, fallback, listener, tag));
         return null;
+    }
+
+    /**
+     * Loads the memory that a lookup of this ID will test. A loop of such calls overlaps the cache misses of a batch, which are most of
+     * its lookups' time.
+     */
+    public void prefetchKey(long timeMillis, long highBits, long lowBits) {
+        KeyEntries.putId(node.lookupId, 0, timeMillis, highBits, lowBits);
+        prefetchedSum += runs.getSearchView().prefetchBlock(highBits) + tables.prefetchSlot(node.lookupId);
     }
 
     /** Returns a cursor at the start of each missing range of ordinals, in order. Usually takes constant time. */

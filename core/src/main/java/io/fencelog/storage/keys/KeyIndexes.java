@@ -18,14 +18,18 @@ import org.jspecify.annotations.Nullable;
 public final class KeyIndexes {
     private static final int PLANNING_INTERVAL_MILLIS = 100;
     private static final int MERGE_RETRY_MILLIS = 5000;
-    private static final int MAX_TABLE_BYTES = 2 << 20;
+    private static final int MAX_TABLE_BYTES = 8 << 20;
+
+    /** Flushes may fall behind by twice the budget of the memory tables, or by this. */
+    private static final int MIN_BACKLOG_BYTES = 4 << 20;
 
     /** A merge waits for the disk scheduler, unless its shard has more runs than this. */
-    private static final int MAX_RUNS_FOR_PACING = 24;
+    private static final int MAX_RUNS_FOR_PACING = 48;
 
     final StorageContext context;
     final KeySearcher searcher;
     final FilterMemory filterMemory;
+    final TableChunks tableChunks;
     final long seed;
 
     /** Set while a recovering shard stands in for the snapshot writer. */
@@ -59,6 +63,7 @@ public final class KeyIndexes {
         long memoryBytes = context.options.keyMemoryBytes();
         tableBudgetBytes = memoryBytes / 8;
         maxTableBytes = Math.min(MAX_TABLE_BYTES, tableBudgetBytes);
+        tableChunks = new TableChunks(maxTableBytes);
         filterMemory = new FilterMemory(context.disk, memoryBytes - tableBudgetBytes);
         filterJobs = new FilterScheduler(this);
     }
@@ -73,7 +78,7 @@ public final class KeyIndexes {
 
     /** Returns the bytes by which flushes have fallen behind. */
     public long getBacklogBytes() {
-        return Math.max(0, tableBytes - 2 * Math.max(tableBudgetBytes, MAX_TABLE_BYTES));
+        return Math.max(0, tableBytes - Math.max(2 * tableBudgetBytes, MIN_BACKLOG_BYTES));
     }
 
     public void tick(long nowMillis) {

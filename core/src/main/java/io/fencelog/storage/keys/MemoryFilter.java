@@ -55,6 +55,12 @@ final class MemoryFilter {
         return KeyFilter.mayContain(getChunk(block), getBlockInChunk(block), KeyEntries.hashId(id, 0, seed));
     }
 
+    /** Loads the block of an ID, and returns an arbitrary number. The filter must have a block. */
+    int prefetchBlock(long highBits) {
+        int block = KeyFilter.selectOrderedBlock(highBits, blockCount);
+        return getChunk(block).get(getBlockInChunk(block) * KeyFilter.BLOCK_BYTES);
+    }
+
     /** Snapshot writer only. */
     void clearBlocks() {
         for (int index = 0; index < chunks.length; index++) {

@@ -10,15 +10,20 @@ import org.jspecify.annotations.Nullable;
  * address is its chunk's number times that size, plus its index there. Once no more are added, any thread may call {@link #writeTo}.
  */
 final class MemoryTable {
-    /** Holds the longest entry. */
-    private static final int MIN_CHUNK_BYTES = 2048;
+    /** The average size of the buckets into which a flush first distributes random IDs. */
+    private static final int ENTRIES_PER_BUCKET = 4;
 
-    private static final int CHUNKS_PER_FULL_TABLE = 128;
-    private static final int MIN_SLOT_COUNT = 4;
+    /** A flush loads this many entries and filter blocks ahead, so that their cache misses overlap. */
+    private static final int PREFETCH_COUNT = 32;
+
+    /** The first of {@link KeyEntries#getDigit} that follows the time. */
+    private static final int FIRST_DIGEST_DIGIT = 2;
 
     final long fromOrdinal;
 
     private final long seed;
+    private final TableChunks pool;
+    private final int expectedCount;
     private final int chunkShift;
     private byte[][] chunks = new byte[1][];
 
@@ -31,14 +36,20 @@ final class MemoryTable {
     private long maxTimeMillis;
     private boolean hasStoredExpiry;
 
-    /** Open addressing; a slot holds an entry's address plus one. The first lookup creates them, so followers have none. */
-    private int[] slots = new int[0];
+    /** The first lookup creates them, so followers have none. */
+    private @Nullable TableSlots slots;
 
-    MemoryTable(long fromOrdinal, long seed, long maxTableBytes) {
+    /** Keeps the compiler from removing the loads of {@link #writeTo}. */
+    @SuppressWarnings("unused")
+    private long prefetchedSum;
+
+    /** {@code expectedCount} is the likely final number of entries. */
+    MemoryTable(long fromOrdinal, long seed, TableChunks pool, int expectedCount) {
         this.fromOrdinal = fromOrdinal;
         this.seed = seed;
-        chunkShift = Long.numberOfTrailingZeros(
-                Long.highestOneBit(Math.max(MIN_CHUNK_BYTES, maxTableBytes / CHUNKS_PER_FULL_TABLE)));
+        this.pool = pool;
+        this.expectedCount = expectedCount;
+        chunkShift = Integer.numberOfTrailingZeros(pool.chunkBytes);
     }
 
     /** Copies the entry at {@code index} of {@code entries}, and gives it the next ordinal. */
@@ -55,17 +66,32 @@ final class MemoryTable {
         entryCount++;
         maxTimeMillis = Math.max(maxTimeMillis, KeyEntries.getTimeMillis(entries, index));
         hasStoredExpiry |= KeyEntries.getStoredExpiryMillis(entries, index) != KeyTimes.NO_TIME;
-        if (2 * entryCount < slots.length) {
-            slots[findSlot(entries, index)] = address + 1;
+        if (slots != null) {
+            indexEntry(slots, address);
         }
     }
 
-    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
-        if (2 * entryCount >= slots.length) {
-            createSlots();
-        }
-        int address = slots[findSlot(id, 0)] - 1;
+    /** {@code hash} is {@link KeyEntries#hashId} with this table's seed. */
+    KeyLookup.@Nullable Settled findVerdict(byte[] id, long hash) {
+        TableSlots table = slots == null ? createSlots() : slots;
+        int address = table.getAddress(findSlot(table, id, 0, hash));
         return address < 0 ? null : KeyEntries.decodeVerdict(getChunk(address), getIndex(address));
+    }
+
+    /** Loads the slot at which {@link #findVerdict} starts, and returns an arbitrary number. */
+    int prefetchSlot(long hash) {
+        return slots == null ? 0 : slots.getAddress(slots.getHomeSlot(hash));
+    }
+
+    /** No thread may use this table afterwards. */
+    void releaseChunks() {
+        for (int index = 0; index < chunkCount; index++) {
+            pool.releaseChunk(chunks[index]);
+        }
+    }
+
+    int getEntryCount() {
+        return entryCount;
     }
 
     long getEndOrdinal() {
@@ -81,7 +107,7 @@ final class MemoryTable {
     }
 
     long getHeapBytes() {
-        return ((long) chunkCount << chunkShift) + (long) Integer.BYTES * slots.length;
+        return ((long) chunkCount << chunkShift) + (slots == null ? 0 : slots.getHeapBytes());
     }
 
     /** Also adds the keys to {@code filter}. Of the entries with one ID, only that with the highest ordinal is written. */
@@ -90,41 +116,80 @@ final class MemoryTable {
             // An expired key may be here twice. Without a horizon, the run would seem to have lost one entry.
             writer.raiseHorizon(horizonMillis);
         }
-        long[] order = new long[entryCount];
-        for (int position = 1; position < entryCount; position++) {
-            order[position] = findNextAddress((int) order[position - 1]);
-        }
-        sortEntries(order, 0, entryCount, 0);
+        long[] order = sortEntries();
         for (int position = 0; position < entryCount; position++) {
+            if (position % PREFETCH_COUNT == 0) {
+                prefetchEntries(order, position, Math.min(entryCount, position + PREFETCH_COUNT + 1), filter);
+            }
             int address = (int) order[position];
             if (position + 1 == entryCount || !haveSameId(address, (int) order[position + 1])) {
                 writer.addEntry(getChunk(address), getIndex(address));
             }
-        }
-        // A loop of its own lets the cache misses of the filter's blocks overlap.
-        for (int position = 0; filter != null && position < entryCount; position++) {
-            int address = (int) order[position];
-            filter.addEntry(getChunk(address), getIndex(address));
+            if (filter != null) {
+                filter.addEntry(getChunk(address), getIndex(address));
+            }
         }
     }
 
-    /** Sorts a range whose IDs are equal before {@code digitIndex}. Each element holds a digit above an entry's address. */
-    private void sortEntries(long[] order, int from, int end, int digitIndex) {
-        if (end - from < 2 || digitIndex == KeyEntries.DIGIT_COUNT) {
-            return;
-        }
+    private void prefetchEntries(long[] order, int from, int end, @Nullable MemoryFilter filter) {
+        long sum = 0;
         for (int position = from; position < end; position++) {
-            int address = (int) order[position];
-            long digit = KeyEntries.getDigit(getChunk(address), getIndex(address), digitIndex);
-            order[position] = (digit << Integer.SIZE) | address;
+            byte[] chunk = getChunk((int) order[position]);
+            int index = getIndex((int) order[position]);
+            sum += chunk[index] + KeyEntries.getLength(chunk, index);
         }
+        for (int position = from; filter != null && position < end; position++) {
+            int address = (int) order[position];
+            sum += filter.prefetchBlock(KeyEntries.getHighBits(getChunk(address), getIndex(address)));
+        }
+        prefetchedSum = sum;
+    }
+
+    /** Returns the addresses in the low 32 bits, by ID and then by ordinal. Digests are uniform, so most comparisons are spared. */
+    private long[] sortEntries() {
+        boolean hasTimes = maxTimeMillis != KeyTimes.NO_TIME;
+        int digitIndex = hasTimes ? 0 : FIRST_DIGEST_DIGIT;
+        int bucketCount = hasTimes ? 1 : 1 + entryCount / ENTRIES_PER_BUCKET;
+        int[] nextPositions = new int[bucketCount + 1];
+        for (int position = 0, address = 0; position < entryCount; position++, address = findNextAddress(address)) {
+            nextPositions[selectBucket(address, bucketCount) + 1]++;
+        }
+        for (int bucket = 1; bucket < bucketCount; bucket++) {
+            nextPositions[bucket] += nextPositions[bucket - 1];
+        }
+        long[] order = new long[entryCount];
+        for (int position = 0, address = 0; position < entryCount; position++, address = findNextAddress(address)) {
+            order[nextPositions[selectBucket(address, bucketCount)]++] = addDigit(address, digitIndex);
+        }
+        for (int bucket = 0, from = 0; bucket < bucketCount; from = nextPositions[bucket++]) {
+            sortRange(order, from, nextPositions[bucket], digitIndex);
+        }
+        return order;
+    }
+
+    /** Sorts a range whose IDs are equal before {@code digitIndex}. Each element is {@link #addDigit} for that digit. */
+    private void sortRange(long[] order, int from, int end, int digitIndex) {
         Arrays.sort(order, from, end);
         for (int start = from, position = from + 1; position <= end; position++) {
-            if (position == end || (order[position] >> Integer.SIZE) != (order[start] >> Integer.SIZE)) {
-                sortEntries(order, start, position, digitIndex + 1);
-                start = position;
+            if (position < end && (order[position] >> Integer.SIZE) == (order[start] >> Integer.SIZE)) {
+                continue;
             }
+            if (position - start > 1 && digitIndex + 1 < KeyEntries.DIGIT_COUNT) {
+                for (int tied = start; tied < position; tied++) {
+                    order[tied] = addDigit((int) order[tied], digitIndex + 1);
+                }
+                sortRange(order, start, position, digitIndex + 1);
+            }
+            start = position;
         }
+    }
+
+    private long addDigit(int address, int digitIndex) {
+        return ((long) KeyEntries.getDigit(getChunk(address), getIndex(address), digitIndex) << Integer.SIZE) | address;
+    }
+
+    private int selectBucket(int address, int bucketCount) {
+        return KeyFilter.selectOrderedBlock(KeyEntries.getHighBits(getChunk(address), getIndex(address)), bucketCount);
     }
 
     private void addChunk() {
@@ -132,27 +197,35 @@ final class MemoryTable {
             chunks = Arrays.copyOf(chunks, 2 * chunkCount);
             chunkEnds = Arrays.copyOf(chunkEnds, 2 * chunkCount);
         }
-        chunks[chunkCount] = new byte[1 << chunkShift];
+        chunks[chunkCount] = pool.acquireChunk();
         chunkEnds[chunkCount] = chunkCount << chunkShift;
         chunkCount++;
     }
 
     /** Adds the entries in order, so that the last one of an ID keeps its slot. */
-    private void createSlots() {
-        slots = new int[Math.max(MIN_SLOT_COUNT, 8 * Integer.highestOneBit(entryCount))];
+    private TableSlots createSlots() {
+        TableSlots table = new TableSlots(Math.max(entryCount, expectedCount));
         for (int position = 0, address = 0; position < entryCount; position++, address = findNextAddress(address)) {
-            slots[findSlot(getChunk(address), getIndex(address))] = address + 1;
+            indexEntry(table, address);
         }
+        slots = table;
+        return table;
+    }
+
+    private void indexEntry(TableSlots table, int address) {
+        long hash = KeyEntries.hashId(getChunk(address), getIndex(address), seed);
+        table.putAddress(findSlot(table, getChunk(address), getIndex(address), hash), hash, address);
     }
 
     /** Returns the slot of the ID at {@code index} of {@code array}, or the free one that it would get. */
-    private int findSlot(byte[] array, int index) {
-        int slot = (int) KeyEntries.hashId(array, index, seed) & (slots.length - 1);
-        while (slots[slot] != 0
-                && !KeyEntries.haveSameId(getChunk(slots[slot] - 1), getIndex(slots[slot] - 1), array, index)) {
-            slot = (slot + 1) & (slots.length - 1);
+    private int findSlot(TableSlots table, byte[] array, int index, long hash) {
+        for (int slot = table.getHomeSlot(hash); ; slot++) {
+            slot = table.findCandidate(hash, slot);
+            int address = table.getAddress(slot);
+            if (address < 0 || KeyEntries.haveSameId(getChunk(address), getIndex(address), array, index)) {
+                return slot;
+            }
         }
-        return slot;
     }
 
     private int findNextAddress(int address) {

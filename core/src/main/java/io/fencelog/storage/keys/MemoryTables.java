@@ -21,6 +21,7 @@ final class MemoryTables {
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private @Nullable MemoryTable active;
     private long nextFlushMillis;
+    private int previousEntryCount;
 
     private record Waiter(long endOrdinal, Consumer<Boolean> callback) {}
 
@@ -36,7 +37,7 @@ final class MemoryTables {
     /** Returns whether the active table is full. */
     boolean addEntry(long ordinal, byte[] entries, int index) {
         if (active == null) {
-            active = new MemoryTable(ordinal, node.seed, node.maxTableBytes);
+            active = new MemoryTable(ordinal, node.seed, node.tableChunks, previousEntryCount);
             tables.add(active);
         }
         active.addEntry(entries, index);
@@ -44,13 +45,19 @@ final class MemoryTables {
     }
 
     KeyLookup.@Nullable Settled findVerdict(byte[] id) {
+        long hash = KeyEntries.hashId(id, 0, node.seed);
         for (int index = tables.size() - 1; index >= 0; index--) {
-            KeyLookup.Settled verdict = tables.get(index).findVerdict(id);
+            KeyLookup.Settled verdict = tables.get(index).findVerdict(id, hash);
             if (verdict != null && !verdict.isExpired(runs.horizonMillis)) {
                 return verdict;
             }
         }
         return null;
+    }
+
+    /** See {@link MemoryTable#prefetchSlot}. */
+    int prefetchSlot(byte[] id) {
+        return active == null ? 0 : active.prefetchSlot(KeyEntries.hashId(id, 0, node.seed));
     }
 
     long getActiveBytes() {
@@ -64,6 +71,10 @@ final class MemoryTables {
     }
 
     void startFlush() {
+        // Only a full table predicts its successor. One that the budget ends would otherwise keep its slots at their size.
+        if (active != null) {
+            previousEntryCount = active.getEntryBytes() >= node.maxTableBytes ? active.getEntryCount() : 0;
+        }
         active = null;
         flushNext();
     }
@@ -102,6 +113,7 @@ final class MemoryTables {
                     nextFlushMillis = isPublished ? 0 : node.context.time.getMonotonicMillis() + FLUSH_RETRY_MILLIS;
                     if (isPublished) {
                         tables.remove(table);
+                        table.releaseChunks();
                     }
                     while (!waiters.isEmpty() && (!isPublished || isFlushed(waiters.element().endOrdinal))) {
                         waiters.remove().callback.accept(isPublished);

@@ -1,5 +1,6 @@
 package io.fencelog.storage.keys;
 
+import org.jspecify.annotations.Nullable;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.raft.BinarySearch;
 import io.fencelog.storage.file.StorageContext;
@@ -11,10 +12,11 @@ import java.util.Queue;
 
 /** Merges adjacent runs without their expired entries. After construction, snapshot writer only. */
 final class RunMerge implements RunJob.Step {
-    private static final int MAX_SOURCES = 16;
+    /** A merge makes the largest of its sources at least this many times as large, which bounds the rewrites of each key. */
+    private static final int MIN_GROWTH = 7;
 
-    /** A run is rewritten once its successors are this many times as large, so each rewrite quadruples a key's run. */
-    private static final int SIZE_RATIO = 3;
+    /** The same for a merge with the most sources. Runs of very different sizes would otherwise accumulate. */
+    private static final int MIN_GROWTH_AT_MAX_SOURCES = 3;
 
     private static final double MIN_EXPIRED_SHARE = 0.5;
     private static final double MIN_EXPIRED_SHARE_ON_FULL_DISK = 0.05;
@@ -25,8 +27,8 @@ final class RunMerge implements RunJob.Step {
     private final StorageContext context;
     private final RunSet runs;
     private final long horizonMillis;
-    private final Queue<KeyRun> unopenedSources;
-    private final Queue<RunCursor> sources = new PriorityQueue<>(RunMerge::compareSources);
+    private final List<KeyRun> sources;
+    private @Nullable MergeCursor cursor;
 
     RunMerge(StorageContext context, RunSet runs, List<KeyRun> sources, long horizonMillis) {
         this.context = context;
@@ -35,7 +37,7 @@ final class RunMerge implements RunJob.Step {
         this.horizonMillis =
                 sources.stream().mapToLong(run -> run.footer.horizonMillis()).reduce(horizonMillis, Math::max);
         isExpiry = sources.size() == 1;
-        unopenedSources = new ArrayDeque<>(sources);
+        this.sources = sources;
     }
 
     /**
@@ -48,7 +50,7 @@ final class RunMerge implements RunJob.Step {
             long totalBytes = 0;
             long largestBytes = 0;
             int end = first;
-            for (int last = first; last < Math.min(runs.size(), first + MAX_SOURCES); last++) {
+            for (int last = first; last < Math.min(runs.size(), first + MergeCursor.MAX_SOURCES); last++) {
                 KeyRun run = runs.get(last);
                 if (run.endOrdinal > endOrdinal
                         || (last > first && run.fromOrdinal > runs.get(last - 1).endOrdinal)
@@ -57,7 +59,8 @@ final class RunMerge implements RunJob.Step {
                 }
                 totalBytes += run.getFileBytes();
                 largestBytes = Math.max(largestBytes, run.getFileBytes());
-                end = totalBytes - largestBytes >= SIZE_RATIO * largestBytes ? last + 1 : end;
+                int minGrowth = last + 1 - first == MergeCursor.MAX_SOURCES ? MIN_GROWTH_AT_MAX_SOURCES : MIN_GROWTH;
+                end = totalBytes >= minGrowth * largestBytes ? last + 1 : end;
             }
             if (end > first) {
                 return List.copyOf(runs.subList(first, end));
@@ -69,19 +72,23 @@ final class RunMerge implements RunJob.Step {
     @Override
     public boolean addEntries(RunWriter writer) throws IOException {
         writer.raiseHorizon(horizonMillis);
-        if (unopenedSources.stream().anyMatch(KeyRun::lacksKeys)) {
+        if (sources.stream().anyMatch(KeyRun::lacksKeys)) {
             writer.markAbandonedKeys();
         }
-        while (!unopenedSources.isEmpty()) {
-            enqueueSource(new RunCursor(context.disk, runs, unopenedSources.remove()));
+        if (cursor == null) {
+            cursor = new MergeCursor(sources.stream()
+                    .map(run -> new RunCursor(context.disk, runs, run))
+                    .toList());
         }
-        for (int bytes = 0; bytes < context.options.ioBytes() && !sources.isEmpty(); ) {
-            RunCursor source = sources.remove();
+        for (int bytes = 0; bytes < context.options.ioBytes(); ) {
+            RunCursor source = cursor.nextEntry();
+            if (source == null) {
+                return true;
+            }
             writer.addEntry(source.entries, source.index);
             bytes += source.getLength();
-            enqueueSource(source);
         }
-        return sources.isEmpty();
+        return false;
     }
 
     /** Returns whether enough of {@code run} has expired, and a copy of the rest fits in {@code freeBytes}. */
@@ -112,23 +119,7 @@ final class RunMerge implements RunJob.Step {
         return (double) expiredGroupCount / run.footer.groupCount();
     }
 
-    /** An abandoned or expired key may be settled again. The writer then keeps its later entry, which lookups have found so far. */
-    private static int compareSources(RunCursor left, RunCursor right) {
-        int order = KeyEntries.compareIds(left.entries, left.index, right.entries, right.index);
-        return order != 0
-                ? order
-                : Long.compare(
-                        KeyEntries.getOrdinal(right.entries, right.index),
-                        KeyEntries.getOrdinal(left.entries, left.index));
-    }
-
     private static int findGroupAt(KeyRun run, long timeMillis) {
         return run.groups.estimateGroupsBelow(KeyEntries.encodeId(new KeyId(timeMillis, 0, 0)));
-    }
-
-    private void enqueueSource(RunCursor source) throws IOException {
-        if (source.advance()) {
-            sources.add(source);
-        }
     }
 }

@@ -56,6 +56,11 @@ final class SearchView {
         return memoryFilter != null && memoryFilter.mayContain(id);
     }
 
+    /** See {@link MemoryFilter#prefetchBlock}. Event loop only. */
+    int prefetchBlock(long highBits) {
+        return memoryFilter == null ? 0 : memoryFilter.prefetchBlock(highBits);
+    }
+
     /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
     boolean needsRead(long timeMillis, boolean passesMemoryFilter) {
         if (!passesMemoryFilter && timeMillis == KeyTimes.NO_TIME) {
