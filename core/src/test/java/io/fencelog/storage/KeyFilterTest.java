@@ -57,6 +57,29 @@ class KeyFilterTest {
     }
 
     @Test
+    void storedKeyReadsFewPagesHoweverManyRunsExist() {
+        addKeys(0, 12_000);
+        node.runMillis(3000);
+
+        // Over 100 runs share 32 tags. Searching all newer runs would take 50 reads on average.
+        assertThat(getIndex().getUsage().runCount()).isGreaterThan(100);
+        assertThat(countReads(() -> lookUpKeys(0, 6000)) / 6000.0).isLessThan(9);
+
+        node.saveSnapshot(3);
+        node.runMillis(10_000);
+        assertThat(countReads(() -> lookUpKeys(0, 6000)) / 6000.0).isLessThan(4.3);
+        assertKeys(12_000);
+    }
+
+    @Test
+    void keysThatOverfillOnePageOfTheDiskFilterAreFound() {
+        idFunction = ordinal -> new KeyId(KeyTimes.NO_TIME, Hashing.mix(ordinal) >>> (ordinal % 3 == 0 ? 40 : 12), ordinal);
+        storeKeys(0, 9000);
+
+        assertKeys(9000);
+    }
+
+    @Test
     void spillsKeepOnePageReadAndDeleteOldFilters() {
         storeKeys(0, 20_000);
 

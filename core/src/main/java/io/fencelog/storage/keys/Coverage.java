@@ -1,37 +1,39 @@
 package io.fencelog.storage.keys;
 
-/** Which filters of a replica hold the keys of a run. */
-enum Coverage {
+/**
+ * Which filters of a replica hold the keys of a run. With both, each key is in at least one, because the run was merged from runs of both.
+ *
+ * @param tagMask one bit for each {@linkplain FilterPage tag} under which the disk filter may hold a key of the run
+ */
+record Coverage(boolean usesMemory, boolean usesDisk, int tagMask) {
     /** Every lookup must search the run. */
-    NONE(0),
-    MEMORY(1),
-    DISK(2),
-    /** Each key is in at least one of the two, because the run was merged from runs of both. */
-    MEMORY_OR_DISK(3);
+    static final Coverage NONE = new Coverage(false, false, 0);
 
-    private static final Coverage[] BY_CODE = values();
+    static final Coverage MEMORY = new Coverage(true, false, 0);
 
-    /** The stored form: one bit for each filter. */
-    final int code;
-
-    Coverage(int code) {
-        this.code = code;
+    static Coverage ofTags(int tagMask) {
+        return new Coverage(false, true, tagMask);
     }
 
-    static Coverage ofCode(int code) {
-        return BY_CODE[code];
+    /** Reverses {@link #encode}. */
+    static Coverage decode(long code) {
+        return new Coverage((code & 1) != 0, (code & 2) != 0, (int) (code >>> Integer.SIZE));
     }
 
-    boolean usesMemory() {
-        return (code & MEMORY.code) != 0;
+    long encode() {
+        return ((long) tagMask << Integer.SIZE) | (usesDisk ? 2 : 0) | (usesMemory ? 1 : 0);
     }
 
-    boolean usesDisk() {
-        return (code & DISK.code) != 0;
+    boolean isNone() {
+        return !usesMemory && !usesDisk;
+    }
+
+    boolean isDiskOnly() {
+        return usesDisk && !usesMemory;
     }
 
     /** Returns the coverage of a run with the keys of both. */
     Coverage combineWith(Coverage other) {
-        return this == NONE || other == NONE ? NONE : ofCode(code | other.code);
+        return isNone() || other.isNone() ? NONE : decode(encode() | other.encode());
     }
 }

@@ -48,7 +48,7 @@ final class FilterPlanner {
             return planNewFilter(runs, List.copyOf(runs.getRuns()), availableBlocks);
         }
         MemoryFilter filter = filters.getMemoryFilter();
-        List<KeyRun> uncoveredRuns = selectRuns(runs, coverage -> coverage == Coverage.NONE);
+        List<KeyRun> uncoveredRuns = selectRuns(runs, Coverage::isNone);
         boolean mustShrink = filter.blockCount > shareBlocks && availableBlocks < shareBlocks;
         long recentKeyCount = filter.keyCount + countKeys(uncoveredRuns);
         if (!mustShrink && recentKeyCount <= filter.getCapacity()) {
@@ -57,7 +57,7 @@ final class FilterPlanner {
             }
             return !isDiskFull && (filters.needsSave() || hasManyUnsavedRuns(runs)) ? planSave(runs) : null;
         }
-        List<KeyRun> recentRuns = selectRuns(runs, coverage -> coverage != Coverage.DISK);
+        List<KeyRun> recentRuns = selectRuns(runs, coverage -> !coverage.isDiskOnly());
         if (4 * countKeys(recentRuns) <= 3 * availableCapacity) {
             return planNewFilter(runs, recentRuns, availableBlocks);
         }
@@ -67,7 +67,7 @@ final class FilterPlanner {
         // Replaced disk filters stay until a save, so they must not accumulate.
         return filters.needsSave()
                 ? planSave(runs)
-                : FilterSpill.create(context, runs, filters.getDiskFilter(), recentRuns, recentKeyCount, drawSeed());
+                : FilterSpill.create(context, runs, drawSeed());
     }
 
     private FilterJob planNewFilter(RunSet runs, List<KeyRun> sources, int availableBlocks) {
@@ -82,7 +82,7 @@ final class FilterPlanner {
 
     private boolean hasManyUnsavedRuns(RunSet runs) {
         ReplicaFilters.Stored stored = runs.filters.getStored();
-        long unsavedBytes = selectRuns(runs, coverage -> coverage != Coverage.NONE).stream()
+        long unsavedBytes = selectRuns(runs, coverage -> !coverage.isNone()).stream()
                 .filter(run -> stored == null || !stored.manifest().coverage().containsKey(run.fingerprint))
                 .mapToLong(KeyRun::getFileBytes)
                 .sum();

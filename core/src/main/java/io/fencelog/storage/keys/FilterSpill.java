@@ -30,75 +30,67 @@ final class FilterSpill extends FilterWrite {
 
     private final List<KeyRun> coveredRuns;
     private final @Nullable DiskFilter previous;
+    private final FilterTags tags;
     private final long seed;
-    private final long keyCount;
+    private final int pageCount;
+    private final FilterPage page = new FilterPage();
+    private final List<Source> sources = new ArrayList<>();
 
-    /** Each is at its first entry that no written block holds. */
-    private final List<RunCursor> cursors = new ArrayList<>();
+    /** {@code cursor} is at its first entry that no written page holds. */
+    private record Source(RunCursor cursor, int tag) {}
 
     private FilterSpill(
-            StorageContext context,
-            RunSet runs,
-            @Nullable DiskFilter previous,
-            List<KeyRun> sources,
-            long seed,
-            int blockCount,
-            long keyCount) {
-        super(context, runs, FileName.Kind.DISK_FILTER, blockCount);
+            StorageContext context, RunSet runs, @Nullable DiskFilter previous, FilterTags tags, long seed, int pageCount) {
+        super(context, runs, FileName.Kind.DISK_FILTER, pageCount * KeyFilter.BLOCKS_PER_PAGE);
         this.previous = previous;
+        this.tags = tags;
         this.seed = seed;
+        this.pageCount = pageCount;
         coveredRuns = List.copyOf(runs.getRuns());
-        this.keyCount = keyCount;
-        sources.stream()
-                .filter(run -> run.footer.untimedCount() > 0)
-                .forEach(run -> cursors.add(new RunCursor(context.disk, runs, run)));
+        for (KeyRun run : coveredRuns) {
+            if (run.footer.untimedCount() > 0 && (previous == null || getCopiedTags(runs, run) == 0)) {
+                sources.add(new Source(new RunCursor(context.disk, runs, run), tags.getTag(run)));
+            }
+        }
     }
 
-    /** {@code previous} holds all keys except {@code maxNewCount} or fewer, which are in {@code newRuns}. */
-    static FilterSpill create(
-            StorageContext context,
-            RunSet runs,
-            @Nullable DiskFilter previous,
-            List<KeyRun> newRuns,
-            long maxNewCount,
-            long newSeed) {
-        long newCount = Math.min(maxNewCount, countUntimedKeys(newRuns));
-        if (previous != null && previous.keyCount() + newCount <= previous.getCapacity()) {
-            return new FilterSpill(
-                    context,
-                    runs,
-                    previous,
-                    newRuns,
-                    previous.seed(),
-                    previous.blockCount(),
-                    previous.keyCount() + newCount);
+    static FilterSpill create(StorageContext context, RunSet runs, long newSeed) {
+        DiskFilter previous = runs.filters.getDiskFilter();
+        if (previous != null) {
+            FilterTags tags = new FilterTags(runs.getRuns(), run -> getCopiedTags(runs, run), previous.keyCounts());
+            if (tags.countKeys() <= previous.getCapacity()) {
+                return new FilterSpill(context, runs, previous, tags, previous.seed(), previous.pageCount());
+            }
         }
-        long totalCount = countUntimedKeys(runs.getRuns());
+        FilterTags tags = new FilterTags(runs.getRuns(), run -> 0, List.of());
         double growth = new SplittableRandom(newSeed).nextDouble(MIN_GROWTH, MAX_GROWTH);
-        int blockCount = KeyFilter.countBlocks((long) (growth * totalCount), DiskFilter.BITS_PER_KEY);
-        return new FilterSpill(context, runs, null, runs.getRuns(), newSeed, blockCount, totalCount);
+        int pageCount = 1 + (int) (growth * tags.countKeys() / FilterPage.MAX_MEAN_KEYS);
+        return new FilterSpill(context, runs, null, tags, newSeed, pageCount);
     }
 
     @Override
     long produceBlocks(int firstBlock, byte[] bytes) throws IOException {
-        if (previous == null) {
-            Arrays.fill(bytes, (byte) 0);
-        } else {
-            readPreviousBlocks(previous, firstBlock, bytes);
+        int firstPage = firstBlock / KeyFilter.BLOCKS_PER_PAGE;
+        byte[] previousPages = previous == null ? null : readPreviousPages(previous, firstPage, bytes.length);
+        for (int index = 0; firstPage == 0 && index < sources.size(); index++) {
+            sources.get(index).cursor.advance();
         }
         long readBytes = 0;
-        for (RunCursor cursor : List.copyOf(cursors)) {
-            if (firstBlock == 0) {
-                cursor.advance();
+        for (int index = 0, number = firstPage; index < bytes.length; index += RunPages.CONTENT_BYTES, number++) {
+            if (previousPages != null) {
+                page.addPage(previousPages, index, tags.newTags);
             }
-            readBytes += addEntries(cursor, firstBlock, LittleEndian.wrap(bytes));
+            for (Source source : List.copyOf(sources)) {
+                readBytes += addEntries(source, number);
+            }
+            page.writePage(bytes, index);
         }
         return readBytes;
     }
 
     @Override
     void writeTrailer(PageFileWriter output) throws IOException {
-        output.addPages(DiskFilter.encodeTrailer(seed, keyCount));
+        output.addPages(DiskFilter.encodeTrailer(seed, tags.keyCounts));
     }
 
     @Override
@@ -108,42 +100,40 @@ final class FilterSpill extends FilterWrite {
                 .max()
                 .orElse(KeyTimes.NO_TIME);
         runs.filters.replaceDiskFilter(
-                new DiskFilter(durableName, seed, blockCount, keyCount, maxTimeMillis), coveredRuns);
+                new DiskFilter(durableName, seed, pageCount, List.copyOf(tags.keyCounts), maxTimeMillis), coveredRuns, tags);
     }
 
-    /** The keys without a time come first in a run. Returns the bytes of the entries that belong to {@code blocks}. */
-    private long addEntries(RunCursor cursor, int firstBlock, ByteBuffer blocks) throws IOException {
+    /** The keys without a time come first in a run. Returns the bytes of the entries that belong to {@code pageNumber}. */
+    private long addEntries(Source source, int pageNumber) throws IOException {
+        RunCursor cursor = source.cursor;
         long readBytes = 0;
         while (KeyEntries.getTimeMillis(cursor.entries, cursor.index) == KeyTimes.NO_TIME) {
-            int block = KeyFilter.selectOrderedBlock(KeyEntries.getHighBits(cursor.entries, cursor.index), blockCount);
-            if (block - firstBlock >= blocks.limit() / KeyFilter.BLOCK_BYTES) {
+            int bucket = DiskFilter.selectBucket(cursor.entries, cursor.index, pageCount);
+            if (bucket / FilterPage.BUCKET_COUNT > pageNumber) {
                 return readBytes;
             }
-            KeyFilter.addHash(blocks, block - firstBlock, KeyEntries.hashId(cursor.entries, cursor.index, seed));
+            page.addKey(bucket % FilterPage.BUCKET_COUNT, KeyEntries.hashId(cursor.entries, cursor.index, seed), source.tag);
             readBytes += cursor.getLength();
             if (!cursor.advance()) {
                 break;
             }
         }
-        cursors.remove(cursor);
+        sources.remove(source);
         return readBytes;
     }
 
-    private void readPreviousBlocks(DiskFilter filter, int firstBlock, byte[] bytes) throws IOException {
+    private byte[] readPreviousPages(DiskFilter filter, int firstPage, int length) throws IOException {
         try (DiskFile file = FileBytes.openExisting(context.disk, filter.name())) {
-            byte[] contents = RunPages.readContents(
-                    file,
-                    filter.name().getFileId(),
-                    firstBlock / KeyFilter.BLOCKS_PER_PAGE,
-                    RunPages.countPages(bytes.length));
-            System.arraycopy(contents, 0, bytes, 0, bytes.length);
+            return RunPages.readContents(file, filter.name().getFileId(), firstPage, RunPages.countPages(length));
         } catch (DamagedFileException e) {
             runs.filters.reportDamage(filter, e);
             throw e;
         }
     }
 
-    private static long countUntimedKeys(List<KeyRun> sources) {
-        return sources.stream().mapToLong(run -> run.footer.untimedCount()).sum();
+    /** Returns 0 if the previous filter may lack a key of {@code run}. */
+    private static int getCopiedTags(RunSet runs, KeyRun run) {
+        Coverage coverage = runs.filters.getCoverage(run);
+        return coverage.isDiskOnly() ? coverage.tagMask() : 0;
     }
 }

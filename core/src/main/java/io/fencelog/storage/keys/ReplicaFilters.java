@@ -121,7 +121,7 @@ final class ReplicaFilters {
     }
 
     long getDiskBytes() {
-        return (diskFilter == null ? 0 : diskFilter.getBlockBytes())
+        return (diskFilter == null ? 0 : (long) diskFilter.pageCount() * RunPages.CONTENT_BYTES)
                 + (stored == null ? 0 : (long) stored.manifest.blockCount() * KeyFilter.BLOCK_BYTES);
     }
 
@@ -159,14 +159,17 @@ final class ReplicaFilters {
         setMemoryFilter(filter);
         sources.forEach(run -> recordAddedRun(filter, run));
         retainServedRuns();
-        if (!coverage.containsValue(Coverage.DISK)) {
+        if (coverage.values().stream().noneMatch(Coverage::usesDisk)) {
             setDiskFilter(null);
         }
     }
 
-    void replaceDiskFilter(DiskFilter filter, List<KeyRun> coveredRuns) {
+    void replaceDiskFilter(DiskFilter filter, List<KeyRun> coveredRuns, FilterTags tags) {
         setDiskFilter(filter);
-        coveredRuns.forEach(run -> setCoverage(run, Coverage.DISK));
+        for (KeyRun run : coveredRuns) {
+            int tag = tags.getTag(run);
+            setCoverage(run, Coverage.ofTags(tag == FilterPage.NO_TAG ? 0 : 1 << tag));
+        }
     }
 
     /** The disk filter of {@code manifest} may have been found damaged since the start. */
@@ -230,7 +233,7 @@ final class ReplicaFilters {
     }
 
     private void setCoverage(KeyRun run, Coverage value) {
-        if (value != Coverage.NONE) {
+        if (!value.isNone()) {
             coverage.put(run.fingerprint, value);
             version++;
         }

@@ -34,13 +34,13 @@ final class RunSearch {
 
     /** Searches the newest run first, so the highest ordinal of a key decides. {@code page} is a buffer of one page. Blocks. */
     void findAnswer(SearchFiles files, ByteBuffer page) throws IOException {
-        boolean passesDiskFilter = testDiskFilter(files, page);
-        if (!passesDiskFilter && !passesMemoryFilter && !view.hasUncoveredRuns) {
+        int tagMask = testDiskFilter(files, page);
+        if (tagMask == 0 && !passesMemoryFilter && !view.hasUncoveredRuns) {
             return;
         }
         for (SearchView.Target target : view.targets) {
             KeyRun run = target.run();
-            if (!view.isCandidate(target, KeyEntries.getTimeMillis(id, 0), passesMemoryFilter, passesDiskFilter)
+            if (!view.isCandidate(target, KeyEntries.getTimeMillis(id, 0), passesMemoryFilter, tagMask)
                     || !run.groups.reachesId(id)) {
                 continue;
             }
@@ -62,17 +62,17 @@ final class RunSearch {
         listener.onLookup(tag, answer);
     }
 
-    /** A damaged filter excludes nothing. */
-    private boolean testDiskFilter(SearchFiles files, ByteBuffer page) throws IOException {
+    /** Returns the tags of the runs that may have the key. A damaged filter excludes nothing. */
+    private int testDiskFilter(SearchFiles files, ByteBuffer page) throws IOException {
         DiskFilter filter = view.diskFilter;
         if (filter == null || KeyEntries.getTimeMillis(id, 0) != KeyTimes.NO_TIME) {
-            return filter != null;
+            return filter == null ? 0 : FilterPage.ALL_TAGS;
         }
         try {
-            return filter.mayContain(files.getOpenFile(filter.name()), id, page);
+            return filter.findTags(files.getOpenFile(filter.name()), id, page);
         } catch (DamagedFileException e) {
             view.owner.filters.reportDamage(filter, e);
-            return true;
+            return FilterPage.ALL_TAGS;
         }
     }
 }

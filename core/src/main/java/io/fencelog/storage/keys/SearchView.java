@@ -41,12 +41,12 @@ final class SearchView {
         memoryFilter = targets.stream().anyMatch(target -> target.coverage.usesMemory())
                 ? owner.filters.getMemoryFilter()
                 : null;
-        hasUncoveredRuns = targets.stream().anyMatch(target -> target.coverage == Coverage.NONE);
+        hasUncoveredRuns = targets.stream().anyMatch(target -> target.coverage.isNone());
         lacksKeys = runs.stream().anyMatch(KeyRun::lacksKeys);
         horizonMillis =
                 runs.stream().mapToLong(run -> run.footer.horizonMillis()).max().orElse(0);
         hasUntimedKeysOutsideMemory =
-                targets.stream().anyMatch(target -> isCandidate(target, KeyTimes.NO_TIME, false, true));
+                targets.stream().anyMatch(target -> isCandidate(target, KeyTimes.NO_TIME, false, FilterPage.ALL_TAGS));
         maxTimeOutsideMemoryMillis =
                 targets.stream().mapToLong(this::getMaxTimeOutsideMemory).max().orElse(KeyTimes.NO_TIME);
     }
@@ -67,13 +67,14 @@ final class SearchView {
             return hasUntimedKeysOutsideMemory;
         }
         return (passesMemoryFilter || timeMillis <= maxTimeOutsideMemoryMillis)
-                && targets.stream().anyMatch(target -> isCandidate(target, timeMillis, passesMemoryFilter, true));
+                && targets.stream().anyMatch(target -> isCandidate(target, timeMillis, passesMemoryFilter, FilterPage.ALL_TAGS));
     }
 
-    /** Returns whether the run may have a key. {@code passesDiskFilter} is true for a key with a time. */
-    boolean isCandidate(Target target, long timeMillis, boolean passesMemoryFilter, boolean passesDiskFilter) {
+    /** Returns whether the run may have a key. {@code tagMask} is the disk filter's answer, which a key with a time ignores. */
+    boolean isCandidate(Target target, long timeMillis, boolean passesMemoryFilter, int tagMask) {
+        boolean passesDiskFilter = timeMillis != KeyTimes.NO_TIME || (tagMask & target.coverage.tagMask()) != 0;
         return target.run.footer.coversTime(timeMillis)
-                && (target.coverage == Coverage.NONE
+                && (target.coverage.isNone()
                         || (passesMemoryFilter && target.coverage.usesMemory())
                         || (passesDiskFilter
                                 && target.coverage.usesDisk()
@@ -82,7 +83,7 @@ final class SearchView {
 
     private long getMaxTimeOutsideMemory(Target target) {
         long maxTimeMillis = target.run.footer.maxTimeMillis();
-        if (target.coverage == Coverage.MEMORY) {
+        if (target.coverage.equals(Coverage.MEMORY)) {
             return KeyTimes.NO_TIME;
         }
         return diskFilter != null && target.coverage.usesDisk()
