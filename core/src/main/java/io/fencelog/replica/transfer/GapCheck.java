@@ -23,7 +23,7 @@ import java.util.function.Consumer;
  * lose a committed entry on every voter. A snapshot has verdicts only of sessions, so a tail with keys or messages must
  * lead to the snapshot's state hash when the donor's later entries follow it.
  */
-final class GapCheck extends ChunkReceiver {
+final class GapCheck extends ComparisonReceiver {
     private static final long CHUNK_TIMEOUT_MILLIS = 4000;
 
     enum Outcome {
@@ -37,7 +37,6 @@ final class GapCheck extends ChunkReceiver {
 
     private final RaftLog log;
     private final EntryDigest lastDigest;
-    private final int donorId;
     private final TrialApplier trial;
     private final FetchResults range;
     private final boolean coversGap;
@@ -52,8 +51,7 @@ final class GapCheck extends ChunkReceiver {
             ShardState snapshotState,
             LogExtent gap,
             long lastIndex) {
-        super(replica, catchUp, context, DiskWork.STATE_FETCH, CHUNK_TIMEOUT_MILLIS);
-        this.donorId = donorId;
+        super(replica, catchUp, context, donorId, CHUNK_TIMEOUT_MILLIS);
         this.lastIndex = lastIndex;
         log = replica.getRaft().getLog();
         lastDigest = log.getDigest(lastIndex);
@@ -99,28 +97,11 @@ final class GapCheck extends ChunkReceiver {
     }
 
     @Override
-    List<Integer> findDonorIds() {
-        return List.of(donorId);
-    }
-
-    /** The event loop applies each chunk, so one is fetched at a time. */
-    @Override
-    int acquireWindow() {
-        return context.tuning().chunkBytes();
-    }
-
-    @Override
     void storeChunk(int senderId, ChunkRequest request, Chunk chunk, Consumer<Boolean> callback) {
         try {
             // The empty chunk of a timeout has no term.
             if (isDataMissing() && chunk.term() != 0) {
-                applyEntries(
-                        chunk.isEmpty()
-                                ? List.of()
-                                : HistoryChunk.decode(
-                                        FileHeader.readCluster(LittleEndian.wrap(chunk.bytes())),
-                                        replica.getShard(),
-                                        chunk.bytes()));
+                applyEntries(decodeEntries(chunk.bytes()));
             }
         } catch (DamagedFileException e) {
             callback.accept(false);

@@ -29,11 +29,10 @@ import java.util.function.Consumer;
  * Compares the unchecked results of the keyed records that the donor of a snapshot has trimmed with the donor's key index.
  * The receiver trims those records too, but its own index keeps their results.
  */
-final class KeyComparison extends ChunkReceiver {
+final class KeyComparison extends ComparisonReceiver {
     private static final int ROW_BYTES = 4 * Long.BYTES + Integer.BYTES;
     private static final int MAX_ROWS_PER_REQUEST = 1024;
 
-    private final int donorId;
     private final FetchResults range;
     private final long endOffset;
     private final Queue<Row> uncomparedRows = new ArrayDeque<>();
@@ -68,8 +67,7 @@ final class KeyComparison extends ChunkReceiver {
             FetchResults range,
             long endOffset,
             long timeoutMillis) {
-        super(replica, catchUp, context, DiskWork.STATE_FETCH, timeoutMillis);
-        this.donorId = donorId;
+        super(replica, catchUp, context, donorId, timeoutMillis);
         this.range = range;
         this.endOffset = endOffset;
         nextIndex = range.fromIndex();
@@ -126,17 +124,6 @@ final class KeyComparison extends ChunkReceiver {
     }
 
     @Override
-    List<Integer> findDonorIds() {
-        return List.of(donorId);
-    }
-
-    /** Nothing is written, so the disk scheduler does not pace the requests. */
-    @Override
-    int acquireWindow() {
-        return context.tuning().chunkBytes();
-    }
-
-    @Override
     void storeChunk(int senderId, ChunkRequest request, Chunk chunk, Consumer<Boolean> callback) {
         if (chunk.isEmpty()) {
             outcome = ResultComparison.Outcome.DONOR_FAILED;
@@ -155,12 +142,9 @@ final class KeyComparison extends ChunkReceiver {
         isReading = false;
         nextIndex = chunk.length == 0 ? Long.MAX_VALUE : exported.nextIndex();
         try {
-            if (chunk.length > 0) {
-                HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), replica.getShard(), chunk)
-                        .stream()
+            decodeEntries(chunk).stream()
                         .filter(applied -> applied.entry().index() >= fromIndex)
                         .forEach(this::addRows);
-            }
         } catch (DamagedFileException e) {
             outcome = ResultComparison.Outcome.DONOR_FAILED;
         }

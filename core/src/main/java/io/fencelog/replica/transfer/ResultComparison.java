@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the stored results that no peer's state hash has confirmed with those of the donor of a snapshot. */
-final class ResultComparison extends ChunkReceiver {
+final class ResultComparison extends ComparisonReceiver {
     enum Outcome {
         PENDING,
         /** All results that both replicas store are equal. */
@@ -30,7 +30,6 @@ final class ResultComparison extends ChunkReceiver {
         DONOR_FAILED
     }
 
-    private final int donorId;
     private final FetchResults range;
     private Outcome outcome;
     private boolean hasLastChunk;
@@ -49,8 +48,7 @@ final class ResultComparison extends ChunkReceiver {
             int donorId,
             FetchResults range,
             long timeoutMillis) {
-        super(replica, catchUp, context, DiskWork.STATE_FETCH, timeoutMillis);
-        this.donorId = donorId;
+        super(replica, catchUp, context, donorId, timeoutMillis);
         this.range = range;
         this.timeoutMillis = timeoutMillis;
         boolean isEmpty = range.fromIndex() > range.toIndex()
@@ -85,11 +83,6 @@ final class ResultComparison extends ChunkReceiver {
         return range;
     }
 
-    @Override
-    List<Integer> findDonorIds() {
-        return List.of(donorId);
-    }
-
     /** Nothing is written, so the disk scheduler does not pace the fetches. */
     @Override
     int acquireWindow() {
@@ -119,7 +112,7 @@ final class ResultComparison extends ChunkReceiver {
 
     private boolean tryDecodeChunk(byte[] chunk, NavigableMap<Long, AppliedEntry> entriesByOffset) {
         try {
-            HistoryChunk.decode(FileHeader.readCluster(LittleEndian.wrap(chunk)), replica.getShard(), chunk).stream()
+            decodeEntries(chunk).stream()
                     .filter(applied -> applied.recordCount() > 0
                             && applied.entry().index() >= range.fromIndex()
                             && applied.entry().index() <= range.toIndex())
