@@ -61,19 +61,21 @@ class KeyFilterTest {
         addKeys(0, 12_000);
         node.runMillis(3000);
 
-        // Over 100 runs share 32 tags. Searching all newer runs would take 50 reads on average.
-        assertThat(getIndex().getUsage().runCount()).isGreaterThan(100);
-        assertThat(countReads(() -> lookUpKeys(0, 6000)) / 6000.0).isLessThan(9);
+        // These runs share 32 tags. Searching every newer run would read three quarters of them.
+        int runCount = getIndex().getUsage().runCount();
+        assertThat(runCount).isGreaterThan(100);
+        assertThat(countReads(() -> lookUpKeys(0, 6000)) / 6000.0).isLessThan(4 + runCount / 32.0);
 
         node.saveSnapshot(3);
-        node.runMillis(10_000);
+        storeKeys(12_000, 14_000);
         assertThat(countReads(() -> lookUpKeys(0, 6000)) / 6000.0).isLessThan(4.3);
-        assertKeys(12_000);
+        assertKeys(14_000);
     }
 
     @Test
     void keysThatOverfillOnePageOfTheDiskFilterAreFound() {
-        idFunction = ordinal -> new KeyId(KeyTimes.NO_TIME, Hashing.mix(ordinal) >>> (ordinal % 3 == 0 ? 40 : 12), ordinal);
+        idFunction =
+                ordinal -> new KeyId(KeyTimes.NO_TIME, Hashing.mix(ordinal) >>> (ordinal % 3 == 0 ? 40 : 12), ordinal);
         storeKeys(0, 9000);
 
         assertKeys(9000);

@@ -80,8 +80,8 @@ class KeyIndexTest {
 
     @Test
     void mergeKeepsTheLaterVerdictOfARepeatedKey() {
-        for (int run = 0; run < 4; run++) {
-            getIndex().addKey(createId(0), run == 3 ? KeyLookup.Settled.FENCE : KeyLookup.Settled.LOST);
+        for (int run = 0; run < 7; run++) {
+            getIndex().addKey(createId(0), run == 6 ? KeyLookup.Settled.FENCE : KeyLookup.Settled.LOST);
             node.saveSnapshot(3);
         }
         node.runUntil(() -> getIndex().getUsage().runCount() == 1);

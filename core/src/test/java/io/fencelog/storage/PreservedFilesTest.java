@@ -149,7 +149,7 @@ class PreservedFilesTest {
         donorKeys.setHorizonMillis(1);
         donorKeys.skipTo(1);
         donor.<Boolean>awaitResult(callback -> donorKeys.getTransfer().abandonGaps(1, callback));
-        for (int runCount = 0; runCount < 4; runCount++) {
+        for (int runCount = 0; runCount < 7; runCount++) {
             donorKeys.addKey(new KeyId(5, 0, runCount), KeyLookup.Settled.FENCE);
             donor.saveSnapshot(1);
         }

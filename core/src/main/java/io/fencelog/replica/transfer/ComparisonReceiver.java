@@ -12,7 +12,7 @@ import java.util.List;
 
 /** Fetches from the donor of a snapshot what a replica compares with its own log, and stores none of it. */
 abstract class ComparisonReceiver extends ChunkReceiver {
-    private final int donorId;
+    final int donorId;
 
     ComparisonReceiver(ReplicaCore replica, CatchUp catchUp, ReplicaContext context, int donorId, long timeoutMillis) {
         super(replica, catchUp, context, DiskWork.STATE_FETCH, timeoutMillis);

@@ -6,15 +6,11 @@ import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.ChunkRequest.FetchResults;
 import io.fencelog.protocol.EntryDigest;
-import io.fencelog.protocol.LittleEndian;
 import io.fencelog.raft.RaftLog;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.file.DamagedFileException;
-import io.fencelog.storage.file.DiskWork;
-import io.fencelog.storage.file.FileHeader;
-import io.fencelog.storage.segment.HistoryChunk;
 import java.util.List;
 import java.util.function.Consumer;
 

@@ -11,13 +11,10 @@ import io.fencelog.protocol.LittleEndian;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.storage.file.DamagedFileException;
-import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.file.FileBytes;
-import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
 import io.fencelog.storage.segment.ExportedHistory;
-import io.fencelog.storage.segment.HistoryChunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -143,8 +140,8 @@ final class KeyComparison extends ComparisonReceiver {
         nextIndex = chunk.length == 0 ? Long.MAX_VALUE : exported.nextIndex();
         try {
             decodeEntries(chunk).stream()
-                        .filter(applied -> applied.entry().index() >= fromIndex)
-                        .forEach(this::addRows);
+                    .filter(applied -> applied.entry().index() >= fromIndex)
+                    .forEach(this::addRows);
         } catch (DamagedFileException e) {
             outcome = ResultComparison.Outcome.DONOR_FAILED;
         }

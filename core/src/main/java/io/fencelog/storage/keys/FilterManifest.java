@@ -1,7 +1,5 @@
 package io.fencelog.storage.keys;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
@@ -12,6 +10,8 @@ import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

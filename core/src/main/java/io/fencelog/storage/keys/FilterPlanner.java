@@ -65,9 +65,7 @@ final class FilterPlanner {
             return null;
         }
         // Replaced disk filters stay until a save, so they must not accumulate.
-        return filters.needsSave()
-                ? planSave(runs)
-                : FilterSpill.create(context, runs, drawSeed());
+        return filters.needsSave() ? planSave(runs) : FilterSpill.create(context, runs, drawSeed());
     }
 
     private FilterJob planNewFilter(RunSet runs, List<KeyRun> sources, int availableBlocks) {

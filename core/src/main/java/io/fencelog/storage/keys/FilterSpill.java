@@ -1,16 +1,13 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyTimes;
-import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +37,12 @@ final class FilterSpill extends FilterWrite {
     private record Source(RunCursor cursor, int tag) {}
 
     private FilterSpill(
-            StorageContext context, RunSet runs, @Nullable DiskFilter previous, FilterTags tags, long seed, int pageCount) {
+            StorageContext context,
+            RunSet runs,
+            @Nullable DiskFilter previous,
+            FilterTags tags,
+            long seed,
+            int pageCount) {
         super(context, runs, FileName.Kind.DISK_FILTER, pageCount * KeyFilter.BLOCKS_PER_PAGE);
         this.previous = previous;
         this.tags = tags;
@@ -100,7 +102,9 @@ final class FilterSpill extends FilterWrite {
                 .max()
                 .orElse(KeyTimes.NO_TIME);
         runs.filters.replaceDiskFilter(
-                new DiskFilter(durableName, seed, pageCount, List.copyOf(tags.keyCounts), maxTimeMillis), coveredRuns, tags);
+                new DiskFilter(durableName, seed, pageCount, List.copyOf(tags.keyCounts), maxTimeMillis),
+                coveredRuns,
+                tags);
     }
 
     /** The keys without a time come first in a run. Returns the bytes of the entries that belong to {@code pageNumber}. */
@@ -112,7 +116,10 @@ final class FilterSpill extends FilterWrite {
             if (bucket / FilterPage.BUCKET_COUNT > pageNumber) {
                 return readBytes;
             }
-            page.addKey(bucket % FilterPage.BUCKET_COUNT, KeyEntries.hashId(cursor.entries, cursor.index, seed), source.tag);
+            page.addKey(
+                    bucket % FilterPage.BUCKET_COUNT,
+                    KeyEntries.hashId(cursor.entries, cursor.index, seed),
+                    source.tag);
             readBytes += cursor.getLength();
             if (!cursor.advance()) {
                 break;

@@ -329,9 +329,11 @@ public final class KeyIndex {
         List<KeyRun> sources = RunMerge.selectSources(runs.getRuns(), snapshotKeyCount, maxTimedBytes);
         // One source without a filter would leave the whole result without one.
         long uncoveredCount = sources.stream()
-                .filter(run -> run.footer.entryCount() > 0 && runs.filters.getCoverage(run).isNone())
+                .filter(run -> run.footer.entryCount() > 0
+                        && runs.filters.getCoverage(run).isNone())
                 .count();
-        boolean hasCoveredSource = sources.stream().anyMatch(run -> !runs.filters.getCoverage(run).isNone());
+        boolean hasCoveredSource =
+                sources.stream().anyMatch(run -> !runs.filters.getCoverage(run).isNone());
         return uncoveredCount > 0 && hasCoveredSource ? List.of() : sources;
     }
 

@@ -71,7 +71,8 @@ final class MemoryTables {
     }
 
     void startFlush() {
-        // Only a full table predicts its successor. One that the budget ends would otherwise keep its slots at their size.
+        // Only a full table predicts its successor. One that the budget ends would otherwise keep its slots at their
+        // size.
         if (active != null) {
             previousEntryCount = active.getEntryBytes() >= node.maxTableBytes ? active.getEntryCount() : 0;
         }

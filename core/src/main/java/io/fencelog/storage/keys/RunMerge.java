@@ -1,14 +1,11 @@
 package io.fencelog.storage.keys;
 
-import org.jspecify.annotations.Nullable;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.raft.BinarySearch;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Merges adjacent runs without their expired entries. After construction, snapshot writer only. */
 final class RunMerge implements RunJob.Step {

@@ -67,7 +67,8 @@ final class SearchView {
             return hasUntimedKeysOutsideMemory;
         }
         return (passesMemoryFilter || timeMillis <= maxTimeOutsideMemoryMillis)
-                && targets.stream().anyMatch(target -> isCandidate(target, timeMillis, passesMemoryFilter, FilterPage.ALL_TAGS));
+                && targets.stream()
+                        .anyMatch(target -> isCandidate(target, timeMillis, passesMemoryFilter, FilterPage.ALL_TAGS));
     }
 
     /** Returns whether the run may have a key. {@code tagMask} is the disk filter's answer, which a key with a time ignores. */
