@@ -46,6 +46,10 @@ public final class KeyIndex {
 
     private long gapsVersion;
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchKey}. */
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
     /** The resources that an index uses. */
     public record Usage(int runCount, long diskBytes, long memoryBytes) {}
 
@@ -199,6 +203,15 @@ public final class KeyIndex {
         return null;
     }
 
+    /**
+     * Loads the memory that a lookup of this ID will test. A loop of such calls overlaps the cache misses of a batch, which are most of
+     * its lookups' time.
+     */
+    public void prefetchKey(long timeMillis, long highBits, long lowBits) {
+        KeyEntries.putId(node.lookupId, 0, timeMillis, highBits, lowBits);
+        prefetchedSum += runs.getSearchView().prefetchBlock(highBits) + tables.prefetchSlot(node.lookupId);
+    }
+
     /** Returns a cursor at the start of each missing range of ordinals, in order. Usually takes constant time. */
     public List<KeyCursor> getGaps() {
         if (gapsVersion != runs.getVersion()) {
@@ -316,9 +329,11 @@ public final class KeyIndex {
         List<KeyRun> sources = RunMerge.selectSources(runs.getRuns(), snapshotKeyCount, maxTimedBytes);
         // One source without a filter would leave the whole result without one.
         long uncoveredCount = sources.stream()
-                .filter(run -> run.footer.entryCount() > 0 && runs.filters.getCoverage(run) == Coverage.NONE)
+                .filter(run -> run.footer.entryCount() > 0
+                        && runs.filters.getCoverage(run).isNone())
                 .count();
-        boolean hasCoveredSource = sources.stream().anyMatch(run -> runs.filters.getCoverage(run) != Coverage.NONE);
+        boolean hasCoveredSource =
+                sources.stream().anyMatch(run -> !runs.filters.getCoverage(run).isNone());
         return uncoveredCount > 0 && hasCoveredSource ? List.of() : sources;
     }
 
