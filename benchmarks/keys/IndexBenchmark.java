@@ -218,9 +218,7 @@ public final class IndexBenchmark {
                 keys.equals("ordered") ? System.currentTimeMillis() - random.nextInt(50) : KeyTimes.NO_TIME,
                 random.nextLong() >>> 8,
                 random.nextLong() >>> 5));
-        for (KeyId id : ids) {
-            indexes[shard].prefetchKey(id.timeMillis(), id.highBits(), id.lowBits());
-        }
+        indexes[shard].prefetchKeys(ids);
         for (KeyId id : ids) {
             startLookup(shard, id, ABSENT_OFFSET, !keys.equals("absent"), dueNanos);
         }

@@ -43,7 +43,8 @@ public record LogRecord(
 
     /** Returns a copy with {@code newPayload}. */
     public LogRecord withPayload(byte[] newPayload) {
-        return new LogRecord(offset, requestId, timestampMillis, key, newPayload, result, idempotencyKey, createdAtMillis);
+        return new LogRecord(
+                offset, requestId, timestampMillis, key, newPayload, result, idempotencyKey, createdAtMillis);
     }
 
     /** Returns the key as text, or nothing if it is not valid UTF-8. */

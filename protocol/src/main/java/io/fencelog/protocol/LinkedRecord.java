@@ -47,6 +47,7 @@ public record LinkedRecord(LogRecord record, List<RecordLink> links) {
             output.write(bytes);
         }
         output.writeUTF(Objects.requireNonNullElse(record.idempotencyKey(), ""));
+        output.writeLong(record.createdAtMillis());
         output.writeByte(links.size());
         for (RecordLink link : links) {
             output.writeLong(link.chainId());
@@ -63,6 +64,7 @@ public record LinkedRecord(LogRecord record, List<RecordLink> links) {
         byte[] payload = readBytes(input);
         byte[] result = readBytes(input);
         String idempotencyKey = input.readUTF();
+        long createdAtMillis = input.readLong();
         List<RecordLink> links = new ArrayList<>();
         for (int remaining = input.readByte(); remaining > 0; remaining--) {
             links.add(new RecordLink(input.readLong(), input.readLong(), input.readLong()));
@@ -75,7 +77,8 @@ public record LinkedRecord(LogRecord record, List<RecordLink> links) {
                         key,
                         payload,
                         result,
-                        idempotencyKey.isEmpty() ? null : idempotencyKey),
+                        idempotencyKey.isEmpty() ? null : idempotencyKey,
+                        createdAtMillis),
                 links);
     }
 

@@ -46,7 +46,7 @@ public final class KeyIndex {
 
     private long gapsVersion;
 
-    /** Keeps the compiler from removing the loads of {@link #prefetchKey}. */
+    /** Keeps the compiler from removing the loads of {@link #prefetchKeys}. */
     @SuppressWarnings("unused")
     private int prefetchedSum;
 
@@ -203,13 +203,18 @@ public final class KeyIndex {
         return null;
     }
 
-    /**
-     * Loads the memory that a lookup of this ID will test. A loop of such calls overlaps the cache misses of a batch, which are most of
-     * its lookups' time.
-     */
-    public void prefetchKey(long timeMillis, long highBits, long lowBits) {
-        KeyEntries.putId(node.lookupId, 0, timeMillis, highBits, lowBits);
-        prefetchedSum += runs.getSearchView().prefetchBlock(highBits) + tables.prefetchSlot(node.lookupId);
+    /** Loads the memory that the lookups of {@code ids} will test. Their cache misses, which are most of their time, then overlap. */
+    public void prefetchKeys(@Nullable KeyId[] ids) {
+        SearchView view = runs.getSearchView();
+        for (KeyId id : ids) {
+            prefetchedSum += id == null ? 0 : view.prefetchBlock(id.highBits());
+        }
+        for (KeyId id : ids) {
+            if (id != null) {
+                KeyEntries.putId(node.lookupId, 0, id.timeMillis(), id.highBits(), id.lowBits());
+                prefetchedSum += tables.prefetchSlot(node.lookupId);
+            }
+        }
     }
 
     /** Returns a cursor at the start of each missing range of ordinals, in order. Usually takes constant time. */

@@ -1431,6 +1431,7 @@ components:
         amount: {$ref: '#/components/schemas/Int64'}
         currency: {$ref: '#/components/schemas/Currency'}
         holdKey: {$ref: '#/components/schemas/IdempotencyKey'}
+        holdCreatedAtMillis: {$ref: '#/components/schemas/KeyTime'}
         timeoutMillis: {type: integer, format: int64}
         overdraftLimit: {$ref: '#/components/schemas/Int64'}
         frozen: {type: boolean}
