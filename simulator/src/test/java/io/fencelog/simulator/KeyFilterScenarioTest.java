@@ -26,6 +26,8 @@ class KeyFilterScenarioTest extends KeyScenario {
             ALL_NODE_IDS.forEach(this::saveSnapshot);
             crashNodes(ALL_NODE_IDS);
             startNodes(ALL_NODE_IDS);
+            // A key that is sent during the election may be retried, and would then be answered as a duplicate.
+            commitPayments(1);
             commitRounds(1);
         }
     }

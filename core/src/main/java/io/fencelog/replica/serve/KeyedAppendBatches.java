@@ -127,7 +127,7 @@ public final class KeyedAppendBatches {
                     singleAppender.accept(append, createCallback(index));
                 }
             }
-            keyIndex.prefetchKeys(reservedIds);
+            replica.getKeyIndex().prefetchKeys(reservedIds);
             for (int index = 0; index < ids.length; index++) {
                 KeyId id = reservedIds[index];
                 if (id != null) {
