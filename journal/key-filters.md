@@ -105,15 +105,3 @@ With 200 million keys on a busy machine, the medians were 87% and 90%. The commi
 - The first cold runs showed 0.13 device reads per key. The eviction had not finished its first pass over the files.
 - With one growth factor, all shards outgrew their disk filters in the same spill. A run that was merged from both filters also counted twice, which made that happen early.
 - A seeded bug that skips the copy of the old disk filter survives the simulator's scenario, probably because its small runs all merge, so that each spill reads every key. `KeyFilterTest` finds it.
-
-## The stored entry of a key that expires by `createdAtMillis`
-
-This is designed, and not built. It needs no other change of the run format.
-
-- Bit 14 of an entry's `tailLength` is free. It announces 12 bytes at the start of the tail: int48 `createdAtMillis`, and int48 `expiryMillis`, which is the later of that time and the record's log time,
-  or 0 for a key that never expires. Neither is part of the ID, so such an entry sorts and filters as a random key does.
-- An entry with an `expiryMillis` below the horizon counts as absent, and **does not end the search**. The writer drops it, as it drops an expired UUIDv7.
-- The key can then be in the log twice. Flushes and merges already keep the highest ordinal, and lookups go from the newest run to the oldest.
-- Such entries are not sorted by time, so the footer gains optional quantiles of `expiryMillis`, from which a merge estimates the expired share.
-- A run's `horizonMillis` may exceed the state's after a restore. So an absent key gets `KEY_EXPIRED` if its time is below either one, and the lookup must take that time.
-- The disk filter keeps expired keys until it is built again, which a constant rate causes about twice per retention.
