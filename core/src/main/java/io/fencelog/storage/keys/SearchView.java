@@ -1,6 +1,5 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,34 +41,41 @@ final class SearchView {
         memoryFilter = targets.stream().anyMatch(target -> target.coverage.usesMemory())
                 ? owner.filters.getMemoryFilter()
                 : null;
-        hasUncoveredRuns = targets.stream().anyMatch(target -> target.coverage == Coverage.NONE);
+        hasUncoveredRuns = targets.stream().anyMatch(target -> target.coverage.isNone());
         lacksKeys = runs.stream().anyMatch(KeyRun::lacksKeys);
         horizonMillis =
                 runs.stream().mapToLong(run -> run.footer.horizonMillis()).max().orElse(0);
         hasUntimedKeysOutsideMemory =
-                targets.stream().anyMatch(target -> isCandidate(target, KeyTimes.NO_TIME, false, true));
+                targets.stream().anyMatch(target -> isCandidate(target, KeyTimes.NO_TIME, false, FilterPage.ALL_TAGS));
         maxTimeOutsideMemoryMillis =
                 targets.stream().mapToLong(this::getMaxTimeOutsideMemory).max().orElse(KeyTimes.NO_TIME);
     }
 
     /** Event loop only. */
-    boolean passesMemoryFilter(KeyId id) {
+    boolean passesMemoryFilter(byte[] id) {
         return memoryFilter != null && memoryFilter.mayContain(id);
     }
 
-    /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
-    boolean needsRead(KeyId id, boolean passesMemoryFilter) {
-        if (!passesMemoryFilter && !id.hasTime()) {
-            return hasUntimedKeysOutsideMemory;
-        }
-        return (passesMemoryFilter || id.timeMillis() <= maxTimeOutsideMemoryMillis)
-                && targets.stream().anyMatch(target -> isCandidate(target, id.timeMillis(), passesMemoryFilter, true));
+    /** See {@link MemoryFilter#prefetchBlock}. Event loop only. */
+    int prefetchBlock(long highBits) {
+        return memoryFilter == null ? 0 : memoryFilter.prefetchBlock(highBits);
     }
 
-    /** Returns whether the run may have a key. {@code passesDiskFilter} is true for a key with a time. */
-    boolean isCandidate(Target target, long timeMillis, boolean passesMemoryFilter, boolean passesDiskFilter) {
+    /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
+    boolean needsRead(long timeMillis, boolean passesMemoryFilter) {
+        if (!passesMemoryFilter && timeMillis == KeyTimes.NO_TIME) {
+            return hasUntimedKeysOutsideMemory;
+        }
+        return (passesMemoryFilter || timeMillis <= maxTimeOutsideMemoryMillis)
+                && targets.stream()
+                        .anyMatch(target -> isCandidate(target, timeMillis, passesMemoryFilter, FilterPage.ALL_TAGS));
+    }
+
+    /** Returns whether the run may have a key. {@code tagMask} is the disk filter's answer, which a key with a time ignores. */
+    boolean isCandidate(Target target, long timeMillis, boolean passesMemoryFilter, int tagMask) {
+        boolean passesDiskFilter = timeMillis != KeyTimes.NO_TIME || (tagMask & target.coverage.tagMask()) != 0;
         return target.run.footer.coversTime(timeMillis)
-                && (target.coverage == Coverage.NONE
+                && (target.coverage.isNone()
                         || (passesMemoryFilter && target.coverage.usesMemory())
                         || (passesDiskFilter
                                 && target.coverage.usesDisk()
@@ -78,7 +84,7 @@ final class SearchView {
 
     private long getMaxTimeOutsideMemory(Target target) {
         long maxTimeMillis = target.run.footer.maxTimeMillis();
-        if (target.coverage == Coverage.MEMORY) {
+        if (target.coverage.equals(Coverage.MEMORY)) {
             return KeyTimes.NO_TIME;
         }
         return diskFilter != null && target.coverage.usesDisk()
