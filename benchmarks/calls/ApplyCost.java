@@ -85,7 +85,7 @@ final class ApplyCost {
             if (acknowledging && position.getCount() > 0) {
                 source.messages.addAcknowledgements(List.of(new MessageReceipt(
                         source.index, index, 0, 0, position.getCount(), position.getHash(),
-                        MessageReceipt.Kind.PROGRESS, false)));
+                        MessageReceipt.Kind.PROGRESS, false, 0)));
             }
         }
 

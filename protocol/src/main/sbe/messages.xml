@@ -166,6 +166,7 @@
       <field name="receivedHash" id="9" type="int64"/>
       <field name="kind" id="10" type="ordinal"/>
       <field name="stateFull" id="11" type="flag"/>
+      <field name="windowBytes" id="12" type="int32"/>
     </group>
   </sbe:message>
 

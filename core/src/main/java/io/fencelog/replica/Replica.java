@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,7 +54,7 @@ public final class Replica extends ReplicaCore {
     private @Nullable LeaderService service;
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
-    private @Nullable IntConsumer sendListener;
+    private @Nullable Runnable sendListener;
     private boolean tickRequested;
     private boolean flushRequested;
     private boolean applyRequested;
@@ -217,7 +216,7 @@ public final class Replica extends ReplicaCore {
         }
         applier.applyEntries(service == null ? null : service.proposals, isOver);
         if (sendListener != null) {
-            getState().getMessages().getOutbox().drainRecentDestinations(sendListener);
+            sendListener.run();
         }
         return applier.canApply();
     }
@@ -340,8 +339,8 @@ public final class Replica extends ReplicaCore {
         }
     }
 
-    /** Sets what receives the destinations of the messages that each flush has sent. */
-    public void setSendListener(@Nullable IntConsumer listener) {
+    /** Sets what runs after each apply on the event loop, which may have sent messages. */
+    public void setSendListener(@Nullable Runnable listener) {
         sendListener = listener;
     }
 
@@ -350,11 +349,18 @@ public final class Replica extends ReplicaCore {
         return Objects.requireNonNull(service).proposals.getMessageCommands();
     }
 
-    /** Proposes the message commands that no entry has taken yet. */
-    public void proposeMessageCommands() {
+    /** Proposes the message commands that no entry has taken yet. Returns false instead if they should wait for one.
+     *
+     * @param retryNanos the longest time until the next call
+     */
+    public boolean tryProposeMessageCommands(long retryNanos) {
+        if (service != null && service.proposals.shouldMessagesWait(retryNanos)) {
+            return false;
+        }
         if (service != null && service.proposals.requestMessageEntry()) {
             requestFlush();
         }
+        return true;
     }
 
     public long getUnappliedMessageBytes() {

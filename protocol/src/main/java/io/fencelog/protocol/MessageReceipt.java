@@ -6,6 +6,7 @@ package io.fencelog.protocol;
  * @param destinationGeneration the last generation in which the destination may have lost history
  * @param generation that of the {@link io.fencelog.api.MessageStream} which the destination is receiving
  * @param stateFull whether a node of the destination is at its state limit
+ * @param windowBytes how much the source may send without a receipt, until it has no more to send; 0 for its equal share
  */
 public record MessageReceipt(
         int sourceShard,
@@ -15,15 +16,18 @@ public record MessageReceipt(
         long receivedCount,
         long receivedHash,
         Kind kind,
-        boolean stateFull) {
+        boolean stateFull,
+        int windowBytes) {
 
     /** What the source has to do. */
     public enum Kind {
-        /** Nothing: later messages may be in the destination's log already. */
+        /** Nothing. */
         PROGRESS,
         /** Send everything after this position. It answers a probe, or a delivery that left a gap. */
         RESEND,
         /** Stop: a delivery did not continue the destination's running hash. */
-        HASH_MISMATCH
+        HASH_MISMATCH,
+        /** Wait: the destination's leader has accepted the next message, and reports again until that is applied. */
+        PENDING
     }
 }

@@ -237,7 +237,7 @@ class DeliveryScenarioTest extends MessageScenario {
     void receiptWithAnotherHashDropsNothing() {
         network.dropPackets(packet -> packet.message() instanceof PeerMessage.Receipts);
         commitTransfers(1, 1);
-        MessageReceipt receipt = new MessageReceipt(SHARD, 1, 0, 0, 1, 4711, MessageReceipt.Kind.PROGRESS, false);
+        MessageReceipt receipt = new MessageReceipt(SHARD, 1, 0, 0, 1, 4711, MessageReceipt.Kind.PROGRESS, false, 0);
 
         cluster.getNode(1).getProcess().deliverPeerMessage(2, new PeerMessage.Receipts(1, false, List.of(receipt)));
         events.runFor(3000);

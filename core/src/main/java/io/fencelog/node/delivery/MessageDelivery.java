@@ -1,5 +1,6 @@
 package io.fencelog.node.delivery;
 
+import io.fencelog.node.core.LoopClock;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.NodeInfo;
@@ -11,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -31,6 +33,8 @@ public final class MessageDelivery {
     private static final Logger LOG = LoggerFactory.getLogger(MessageDelivery.class);
     private static final long MAX_FRAME_WAIT_NANOS = 250_000;
     private static final long MAX_ENTRY_WAIT_NANOS = 1_000_000;
+    private static final long TICK_NANOS = LoopClock.TICK_MILLIS * 1_000_000L;
+    private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 50;
 
     final HistoryReadQueue historyReads = new HistoryReadQueue();
 
@@ -41,7 +45,7 @@ public final class MessageDelivery {
     private final Map<ReturnPath, List<MessageReceipt>> receiptsByPath = new LinkedHashMap<>();
 
     /** The replicas with message commands that wait for an entry. */
-    private final List<Replica> waitingReplicas = new ArrayList<>();
+    private final Set<Replica> waitingReplicas = new LinkedHashSet<>();
 
     /** The destinations from which a pair awaits a receipt. Only those with a probing pair need every tick. */
     private final BitSet activeDestinations = new BitSet();
@@ -155,7 +159,7 @@ public final class MessageDelivery {
             }
         }
         if (nowMillis >= nextTimeoutCheckMillis) {
-            nextTimeoutCheckMillis = nowMillis + ShardReceiver.RECEIPT_INTERVAL_MILLIS;
+            nextTimeoutCheckMillis = nowMillis + TIMEOUT_CHECK_INTERVAL_MILLIS;
         }
         receiptsByPath.forEach(
                 (path, receipts) -> send(path.senderId(), new PeerMessage.Receipts(path.originId(), false, receipts)));
@@ -182,9 +186,9 @@ public final class MessageDelivery {
         if (waitingReplicas.isEmpty() || (writing && nowNanos - entryWaitStartNanos < MAX_ENTRY_WAIT_NANOS)) {
             return false;
         }
-        waitingReplicas.forEach(Replica::proposeMessageCommands);
-        waitingReplicas.clear();
-        return true;
+        entryWaitStartNanos = nowNanos;
+        long retryNanos = writing ? MAX_ENTRY_WAIT_NANOS : TICK_NANOS;
+        return waitingReplicas.removeIf(replica -> replica.tryProposeMessageCommands(retryNanos));
     }
 
     public DeliveryStatus getStatus() {

@@ -12,8 +12,8 @@ import io.fencelog.storage.ReserveLevel;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the messages of one shard pair, with a window of bytes that have no receipt yet. After a timeout it sends only
- * probes until a receipt says where to continue, so a destination that is down costs no reads and little traffic.
+ * Sends the messages of one shard pair, with a window of bytes that have no receipt yet. After a silence of the
+ * destination it sends only probes until a receipt says where to continue, so a destination that is down costs no reads and little traffic.
  */
 final class PairSender {
     private static final long RECEIPT_TIMEOUT_MILLIS = 250;
@@ -39,8 +39,11 @@ final class PairSender {
     private long receivedCount;
     private long transmittedCount;
 
-    /** The sent count whose confirmation was last requested, or 0 after a failed request. */
-    private long requestedCount;
+    /** How many of the messages a majority of the source's voters has computed. */
+    private long confirmedCount;
+
+    /** See {@link MessageReceipt#windowBytes}. */
+    private int grantedWindowBytes;
 
     private long inFlightBytes;
     private long deadlineMillis;
@@ -79,25 +82,25 @@ final class PairSender {
         }
     }
 
-    /** Releases the messages sent so far to {@link #transmit}, once a majority of the source's voters has computed them too. */
-    void requestConfirmation() {
-        long sentCount = pair.getSentCount();
-        if (sentCount <= Math.max(requestedCount, getConfirmedCount())) {
-            return;
-        }
-        requestedCount = sentCount;
-        source.replica.getConfirmation().confirmResults(isConfirmed -> {
-            if (isConfirmed) {
-                source.onMessagesConfirmed(route.destinationShard, sentCount);
-            } else if (requestedCount == sentCount) {
-                requestedCount = 0;
-            }
-        });
+    /** Releases the first {@code count} messages to {@link #transmit}. */
+    void onMessagesConfirmed(long count) {
+        confirmedCount = Math.max(confirmedCount, count);
+        route.addReady(this);
+    }
+
+    boolean hasUnconfirmedMessages() {
+        return pair.getSentCount() > getConfirmedCount();
+    }
+
+    /** The destination divides its windows among the sources that are sending. */
+    void deactivate() {
+        active = false;
+        grantedWindowBytes = 0;
     }
 
     void transmitBatch(MessageQueue messages) {
         long firstNumber = getNextNumber();
-        long maxBytes = Math.min(MAX_BATCH_BYTES, source.windowBytes);
+        long maxBytes = Math.min(MAX_BATCH_BYTES, getWindowBytes());
         recordTransmission(pair.addDelivery(
                 route.openCommands(), messages, firstNumber, getConfirmedCount(), maxBytes, getLostGeneration()));
         inFlightBytes += messages.getRecordBytes(firstNumber, transmittedCount);
@@ -133,6 +136,9 @@ final class PairSender {
             return;
         }
         if (!resending && count <= receivedCount) {
+            if (receipt.kind() == MessageReceipt.Kind.PENDING && count == receivedCount) {
+                deadlineMillis = source.host.getNowMillis() + RECEIPT_TIMEOUT_MILLIS;
+            }
             return;
         }
         if (count > receivedCount) {
@@ -149,12 +155,15 @@ final class PairSender {
             inFlightBytes = inFlightBytes * (transmittedCount - count) / (transmittedCount - receivedCount);
         }
         receivedCount = count;
+        grantedWindowBytes = receipt.windowBytes();
         destinationGeneration = receipt.destinationGeneration();
         uncomparedReceipt = comparison == Comparison.EQUAL ? null : receipt;
         unloggedReceipt = comparison == Comparison.EQUAL ? receipt : unloggedReceipt;
         deadlineMillis = source.host.getNowMillis() + RECEIPT_TIMEOUT_MILLIS;
-        if (transmittedCount < pair.getSentCount()) {
+        if (transmittedCount < getConfirmedCount()) {
             route.addReady(this);
+        } else if (transmittedCount < pair.getSentCount()) {
+            route.addActive(this);
         }
     }
 
@@ -164,7 +173,7 @@ final class PairSender {
         route.addActive(this);
     }
 
-    /** A receipt takes one round trip to the destination's leader, and about one more for its commit. */
+    /** A receipt takes one round trip, however slowly the destination commits. The second allows for its variation. */
     void checkTimeout(long nowMillis, long roundTripMillis) {
         if (transmittedCount > receivedCount && nowMillis >= deadlineMillis + 2 * roundTripMillis) {
             startProbing();
@@ -194,7 +203,7 @@ final class PairSender {
     }
 
     boolean hasWindow() {
-        return inFlightBytes < source.windowBytes;
+        return inFlightBytes < getWindowBytes();
     }
 
     boolean isStopped() {
@@ -255,7 +264,11 @@ final class PairSender {
 
     /** Returns the last pair number that may be transmitted. {@link Backfill} confirms the dropped messages itself. */
     private long getConfirmedCount() {
-        return Math.max(source.getConfirmedCount(route.destinationShard), pair.getDroppedCount());
+        return Math.max(confirmedCount, pair.getDroppedCount());
+    }
+
+    private int getWindowBytes() {
+        return Math.max(source.windowBytes, grantedWindowBytes);
     }
 
     private long getLostGeneration() {

@@ -110,13 +110,13 @@ final class Route {
     }
 
     void tick(long nowMillis) {
-
         trimBlockedShards = new ArrayList<>();
         List<Integer> probedShards = new ArrayList<>();
         for (PairSender sender : activeSenders) {
-            sender.requestConfirmation();
             sender.checkTimeout(nowMillis, roundTripMillis);
-            sender.active = !sender.isIdle();
+            if (sender.isIdle()) {
+                sender.deactivate();
+            }
             if (sender.active && sender.blocksTrimOfFullDisk()) {
                 trimBlockedShards.add(sender.source.getShard());
             }

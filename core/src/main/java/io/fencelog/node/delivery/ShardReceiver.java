@@ -4,40 +4,45 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.MessageReceipt;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.messages.InboundPosition;
 import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.messages.ShardMessages;
 import io.fencelog.storage.ReserveLevel;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
+import org.agrona.collections.Int2ObjectHashMap;
 
 /** Puts deliveries into a shard's log during one term of its leader, and answers them with receipts once applied. */
 final class ShardReceiver {
-    /** The windows of all sources add up to this. */
+    /** The equal shares of all sources add up to this, and so do the windows that follow their use. */
     private static final int TOTAL_WINDOW_BYTES = 4 << 20;
+
+    private static final int MAX_WINDOW_BYTES = TOTAL_WINDOW_BYTES / 4;
 
     /** Beyond this, deliveries are dropped, and their senders repeat them. No client's record counts against it. */
     private static final int MAX_UNAPPLIED_BYTES = 3 * TOTAL_WINDOW_BYTES;
 
     /** No delivery waits for a receipt, so they are rare unless a sender is stalled or its window fills. */
-    static final long RECEIPT_INTERVAL_MILLIS = 50;
+    private static final long RECEIPT_INTERVAL_MILLIS = 100;
 
     private final Replica replica;
     private final DeliveryHost host;
     private final MessageDelivery delivery;
     private final ShardMessages messages;
     private final int urgentBytes;
+    private final RecordBatch batch = new RecordBatch();
     private final CRC32C checksum = new CRC32C();
 
     /** The sources that are owed a receipt. */
     private final List<Source> sources = new ArrayList<>();
 
-    private final @Nullable Source[] sourcesByShard;
+    private final Int2ObjectHashMap<Source> sourcesByShard = new Int2ObjectHashMap<>();
     private long nextReceiptMillis;
+    private boolean hasUrgentSource;
+    private long peerMessageCount;
 
     private static final class Source {
         final int shard;
@@ -50,12 +55,25 @@ final class ShardReceiver {
         long unreportedBytes;
         MessageReceipt.Kind receiptKind = MessageReceipt.Kind.PROGRESS;
 
-        /** While positive, each tick sends a receipt until this pair number is applied. */
+        /** The size of its deliveries, halved at each receipt interval. */
+        long recentBytes;
+
+        /** The {@code peerMessageCount} of its last refused command. */
+        long refusedCount;
+
+        long reportedCount;
+
+        /** While positive, each tick reports any progress until this pair number is applied. */
         long urgentNumber;
 
         Source(int shard, InboundPosition accepted) {
             this.shard = shard;
             this.accepted = accepted;
+            reportedCount = accepted.getCount();
+        }
+
+        boolean isUrgent() {
+            return urgentNumber > 0 || receiptKind != MessageReceipt.Kind.PROGRESS;
         }
     }
 
@@ -64,13 +82,12 @@ final class ShardReceiver {
         this.host = host;
         this.delivery = delivery;
         messages = replica.getState().getMessages();
-        sourcesByShard = new Source[host.getMetadata().shardCount()];
-        urgentBytes = getWindowBytes(sourcesByShard.length) / 4;
+        urgentBytes = getWindowBytes(host.getMetadata().shardCount()) / 4;
     }
 
-    /** Returns how many bytes one pair may have in flight. */
+    /** Returns how many bytes one pair may have in flight, unless a receipt permits more. */
     static int getWindowBytes(int shardCount) {
-        return TOTAL_WINDOW_BYTES / Math.max(4, shardCount);
+        return Math.min(MAX_WINDOW_BYTES, TOTAL_WINDOW_BYTES / Math.max(1, shardCount));
     }
 
     void onDeliveries(int senderId, PeerMessage.Deliveries deliveries) {
@@ -82,23 +99,26 @@ final class ShardReceiver {
             // A refused source gets a receipt for what was applied, and then keeps probing.
             if (replica.findDiskRefusal(getReserveLevel(source, deliveries)) == null) {
                 source.receiptKind = MessageReceipt.Kind.RESEND;
+                hasUrgentSource = true;
             }
         }
-        // A command after a refused one would leave a gap, and make its source resend at once.
-        BitSet refusedShards = new BitSet();
+        peerMessageCount++;
         for (CommandCursor command = new CommandCursor(deliveries.commands()); command.next(); ) {
             Source source =
                     getSource(MessageCommands.getStream(command).sourceShard(), senderId, deliveries.originId());
-            if (refusedShards.get(source.shard)
+            // A command after a refused one would leave a gap, and make its source resend at once.
+            if (source.refusedCount == peerMessageCount
                     || !replica.tryClaimSpace(getReserveLevel(source, deliveries), command.getBodyLength())) {
-                refusedShards.set(source.shard);
+                source.refusedCount = peerMessageCount;
                 continue;
             }
+            // The source sends no second batch before it has compared the first.
+            boolean isFirst = source.accepted.getCount() == 0;
             InboundPosition.Effect effect = source.accepted.overlapsUnhashedMessages(command)
                             || (source.accepted.needsRestart(command)
                                     && replica.getState().supports(CommandType.RESTART_STREAM))
                     ? InboundPosition.Effect.GAP
-                    : source.accepted.advance(command, checksum);
+                    : source.accepted.advance(command, batch, checksum);
             if (effect == InboundPosition.Effect.ADVANCED) {
                 delivery.openLogCommands(replica).addCopy(command);
             } else if (effect == InboundPosition.Effect.HASH_MISMATCH) {
@@ -107,30 +127,43 @@ final class ShardReceiver {
                 source.receiptKind = MessageReceipt.Kind.RESEND;
             }
             source.unreportedBytes += command.getBodyLength();
-            if (source.unreportedBytes >= urgentBytes) {
+            source.recentBytes += command.getBodyLength();
+            if (isFirst || source.unreportedBytes >= urgentBytes) {
                 source.urgentNumber = source.accepted.getCount();
             }
+            hasUrgentSource |= source.isUrgent();
         }
     }
 
     void tick(long nowMillis) {
-        if (sources.isEmpty()) {
-            nextReceiptMillis = getNextReceiptMillis(nowMillis);
+        boolean isIntervalOver = nowMillis >= nextReceiptMillis;
+        nextReceiptMillis = getNextReceiptMillis(nowMillis);
+        if (sources.isEmpty()
+                || !(isIntervalOver || hasUrgentSource || messages.getInbox().hasDeferrals())) {
             return;
         }
+        long totalRecentBytes = 1;
+        for (Source source : sources) {
+            totalRecentBytes += source.recentBytes;
+        }
+        hasUrgentSource = false;
         for (Source source : sources) {
             if (messages.getInbox().takeDeferral(source.shard)) {
                 source.accepted = messages.getInbox().copyPosition(source.shard);
                 source.receiptKind = MessageReceipt.Kind.RESEND;
             }
-            if (nowMillis >= nextReceiptMillis
-                    || source.urgentNumber > 0
-                    || source.receiptKind != MessageReceipt.Kind.PROGRESS) {
-                sendReceipt(source);
+            if (isIntervalOver || source.isUrgent()) {
+                InboundPosition applied = messages.getInbox().copyPosition(source.shard);
+                if (isIntervalOver
+                        || source.receiptKind != MessageReceipt.Kind.PROGRESS
+                        || applied.getCount() != source.reportedCount) {
+                    sendReceipt(source, applied, TOTAL_WINDOW_BYTES * source.recentBytes / totalRecentBytes);
+                }
             }
+            source.recentBytes /= isIntervalOver ? 2 : 1;
+            hasUrgentSource |= source.isUrgent();
         }
-        nextReceiptMillis = getNextReceiptMillis(nowMillis);
-        sources.removeIf(source -> sourcesByShard[source.shard] == null);
+        sources.removeIf(source -> !sourcesByShard.containsKey(source.shard));
     }
 
     private static ReserveLevel getReserveLevel(Source source, PeerMessage.Deliveries deliveries) {
@@ -144,8 +177,8 @@ final class ShardReceiver {
         return (nowMillis / RECEIPT_INTERVAL_MILLIS + 1) * RECEIPT_INTERVAL_MILLIS;
     }
 
-    private void sendReceipt(Source source) {
-        InboundPosition applied = messages.getInbox().copyPosition(source.shard);
+    private void sendReceipt(Source source, InboundPosition applied, long windowBytes) {
+        boolean isPending = !applied.hasReached(source.accepted.getGeneration(), source.accepted.getCount());
         delivery.queueReceipt(
                 source.senderId,
                 source.originId,
@@ -156,23 +189,27 @@ final class ShardReceiver {
                         applied.getGeneration(),
                         applied.getCount(),
                         applied.getHash(),
-                        source.receiptKind,
-                        host.isStateFull(replica.getShard())));
+                        isPending && source.receiptKind == MessageReceipt.Kind.PROGRESS
+                                ? MessageReceipt.Kind.PENDING
+                                : source.receiptKind,
+                        host.isStateFull(replica.getShard()),
+                        (int) Math.min(MAX_WINDOW_BYTES, windowBytes)));
+        source.reportedCount = applied.getCount();
         source.receiptKind = MessageReceipt.Kind.PROGRESS;
         source.unreportedBytes = 0;
         if (applied.getCount() >= source.urgentNumber) {
             source.urgentNumber = 0;
         }
-        if (applied.hasReached(source.accepted.getGeneration(), source.accepted.getCount())) {
-            sourcesByShard[source.shard] = null;
+        if (!isPending) {
+            sourcesByShard.remove(source.shard);
         }
     }
 
     private Source getSource(int shard, int senderId, int originId) {
-        Source source = sourcesByShard[shard];
+        Source source = sourcesByShard.get(shard);
         if (source == null) {
             source = new Source(shard, messages.getInbox().copyPosition(shard));
-            sourcesByShard[shard] = source;
+            sourcesByShard.put(shard, source);
             sources.add(source);
         }
         source.senderId = senderId;

@@ -8,7 +8,9 @@ import io.fencelog.replica.messages.Outbox;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.LongArrayList;
 
 /** Delivers the outbox of a shard during one term of its leader, and logs the acknowledgements. */
 final class ShardSender {
@@ -26,11 +28,16 @@ final class ShardSender {
     private final MessageDelivery delivery;
     private final Outbox outbox;
 
-    /** By destination; null while all its messages are acknowledged. */
-    private final @Nullable PairSender[] senders;
+    /** Only the destinations with messages that are not acknowledged. */
+    private final Int2ObjectHashMap<PairSender> senders = new Int2ObjectHashMap<>();
 
-    /** By destination, how many of its messages a majority has computed. */
-    private final long[] confirmedCounts;
+    /** The next request for confirmation: per pair, its destination and its sent count. */
+    private final LongArrayList unconfirmedCounts = new LongArrayList();
+
+    private final IntConsumer destinationListener = this::onMessagesSent;
+
+    /** Whether a sender may have messages for which no confirmation is pending. */
+    private boolean needsConfirmation;
 
     private long acknowledgementMillis;
     private boolean closed;
@@ -40,25 +47,22 @@ final class ShardSender {
         this.host = host;
         this.delivery = delivery;
         outbox = replica.getState().getMessages().getOutbox();
-        senders = new PairSender[host.getMetadata().shardCount()];
-        confirmedCounts = new long[senders.length];
-        windowBytes = ShardReceiver.getWindowBytes(senders.length);
+        int shardCount = host.getMetadata().shardCount();
+        windowBytes = ShardReceiver.getWindowBytes(shardCount);
         backfill = new Backfill(this);
         // Shards that were elected together would otherwise acknowledge in the same tick.
-        acknowledgementMillis =
-                host.getNowMillis() - ACKNOWLEDGEMENT_INTERVAL_MILLIS * replica.getShard() / senders.length;
-        for (int destination = 0; destination < senders.length; destination++) {
+        acknowledgementMillis = host.getNowMillis() - ACKNOWLEDGEMENT_INTERVAL_MILLIS * replica.getShard() / shardCount;
+        for (int destination : outbox.listDestinations()) {
             reviewIdlePair(destination);
         }
         outbox.drainRecentDestinations(reviewedDestination -> {});
         replica.setStoppedPairs(destination -> {
-            PairSender sender = senders[destination];
+            PairSender sender = senders.get(destination);
             return sender != null && sender.isStopped();
         });
-        replica.setSendListener(destination -> {
-            PairSender sender = getSender(destination);
-            sender.route.addActive(sender);
-            sender.requestConfirmation();
+        replica.setSendListener(() -> {
+            outbox.drainRecentDestinations(destinationListener);
+            requestConfirmation();
         });
     }
 
@@ -68,18 +72,6 @@ final class ShardSender {
 
     boolean isClosed() {
         return closed;
-    }
-
-    long getConfirmedCount(int destination) {
-        return confirmedCounts[destination];
-    }
-
-    void onMessagesConfirmed(int destination, long count) {
-        PairSender sender = senders[destination];
-        if (!closed && sender != null) {
-            confirmedCounts[destination] = Math.max(confirmedCounts[destination], count);
-            sender.route.addReady(sender);
-        }
     }
 
     void onReceipt(MessageReceipt receipt) {
@@ -95,6 +87,11 @@ final class ShardSender {
         if (nowMillis - acknowledgementMillis >= intervalMillis) {
             acknowledgementMillis = nowMillis;
             logAcknowledgements();
+        }
+        if (needsConfirmation) {
+            needsConfirmation = false;
+            senders.values().forEach(this::addUnconfirmedCount);
+            requestConfirmation();
         }
         backfill.advance();
     }
@@ -113,10 +110,44 @@ final class ShardSender {
         delivery.historyReads.cancelReads(this);
         replica.setSendListener(null);
         replica.setStoppedPairs(destination -> false);
-        for (PairSender sender : senders) {
-            if (sender != null) {
-                sender.route.removeSenders(this);
+        senders.values().forEach(sender -> sender.route.removeSenders(this));
+    }
+
+    private void onMessagesSent(int destination) {
+        PairSender sender = senders.get(destination);
+        if (sender == null) {
+            sender = addSender(destination);
+        }
+        sender.route.addActive(sender);
+        addUnconfirmedCount(sender);
+    }
+
+    private void addUnconfirmedCount(PairSender sender) {
+        if (sender.hasUnconfirmedMessages()) {
+            unconfirmedCounts.addLong(sender.route.destinationShard);
+            unconfirmedCounts.addLong(sender.pair.getSentCount());
+        }
+    }
+
+    /** Releases the messages of {@link #unconfirmedCounts}, once a majority of the voters has computed them too. */
+    private void requestConfirmation() {
+        if (unconfirmedCounts.isEmpty()) {
+            return;
+        }
+        long[] counts = unconfirmedCounts.toLongArray();
+        unconfirmedCounts.clear();
+        replica.getConfirmation().confirmResults(isConfirmed -> {
+            needsConfirmation |= !isConfirmed;
+            for (int index = 0; isConfirmed && index < counts.length; index += 2) {
+                onMessagesConfirmed((int) counts[index], counts[index + 1]);
             }
+        });
+    }
+
+    private void onMessagesConfirmed(int destination, long count) {
+        PairSender sender = senders.get(destination);
+        if (!closed && sender != null) {
+            sender.onMessagesConfirmed(count);
         }
     }
 
@@ -124,8 +155,8 @@ final class ShardSender {
         List<MessageReceipt> receipts = new ArrayList<>();
         // Without a sender, a pair is acknowledged, and only a loss of history changes that.
         boolean mayHaveLostHistory = host.getMetadata().getGeneration() > 0;
-        for (int destination = 0; destination < senders.length; destination++) {
-            PairSender sender = senders[destination];
+        for (int destination : outbox.listDestinations()) {
+            PairSender sender = senders.get(destination);
             MessageReceipt receipt = sender == null ? null : sender.takeReceipt();
             if (receipt != null) {
                 receipts.add(receipt);
@@ -146,16 +177,22 @@ final class ShardSender {
         if (historyLost || pair.getAcknowledgedCount() < pair.getSentCount()) {
             getSender(destination).startProbing();
         } else {
-            senders[destination] = null;
+            senders.remove(destination);
         }
     }
 
     private PairSender getSender(int destination) {
-        PairSender sender = senders[destination];
+        PairSender sender = senders.get(destination);
         if (sender == null) {
-            sender = new PairSender(this, delivery.getRoute(destination), outbox.getPair(destination));
-            senders[destination] = sender;
+            sender = addSender(destination);
+            needsConfirmation = true;
         }
+        return sender;
+    }
+
+    private PairSender addSender(int destination) {
+        PairSender sender = new PairSender(this, delivery.getRoute(destination), outbox.getPair(destination));
+        senders.put(destination, sender);
         return sender;
     }
 }

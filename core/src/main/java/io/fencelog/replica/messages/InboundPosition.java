@@ -51,8 +51,12 @@ public final class InboundPosition {
         return generation == otherGeneration ? count >= number : generation > otherGeneration;
     }
 
-    /** Moves past a delivery, a skip, a dispute or the start of a stream, if that is the next in order. */
-    public Effect advance(CommandCursor command, CRC32C checksum) {
+    /**
+     * Moves past a delivery, a skip, a dispute or the start of a stream, if that is the next in order.
+     *
+     * @param batch a cursor that this call may move
+     */
+    public Effect advance(CommandCursor command, RecordBatch batch, CRC32C checksum) {
         long streamGeneration = MessageCommands.getStream(command).generation();
         long number = MessageCommands.getField(command, 1);
         return switch (command.getType()) {
@@ -61,7 +65,7 @@ public final class InboundPosition {
             case MessageCommands.SKIP -> skipMessages(streamGeneration, number, MessageCommands.getField(command, 2));
             case MessageCommands.DISPUTE ->
                 disputeMessages(streamGeneration, number, MessageCommands.getField(command, 2));
-            default -> receiveBatch(streamGeneration, command, checksum);
+            default -> receiveBatch(streamGeneration, command, batch, checksum);
         };
     }
 
@@ -73,10 +77,7 @@ public final class InboundPosition {
         return hash == RunningHash.UNKNOWN
                 && command.getType() == CommandCursor.BATCH_TYPE
                 && MessageCommands.getStream(command).generation() == generation
-                && new RecordBatch()
-                                .wrap(command.getData(), command.getBodyIndex())
-                                .getFirstSequence()
-                        <= count
+                && MessageCommands.getField(command, 1) <= count
                 && getLastHash(command) != RunningHash.UNKNOWN;
     }
 
@@ -135,9 +136,8 @@ public final class InboundPosition {
                 delivery.getData(), delivery.getBodyIndex() + delivery.getBodyLength() - Long.BYTES);
     }
 
-    private Effect receiveBatch(long streamGeneration, CommandCursor command, CRC32C checksum) {
-        byte[] data = command.getData();
-        RecordBatch batch = new RecordBatch().wrap(data, command.getBodyIndex());
+    private Effect receiveBatch(long streamGeneration, CommandCursor command, RecordBatch batch, CRC32C checksum) {
+        batch.wrap(command.getData(), command.getBodyIndex());
         long lastNumber = batch.getFirstSequence() + batch.getRecordCount() - 1;
         Effect effect = checkOrder(streamGeneration, batch.getFirstSequence(), lastNumber);
         if (effect != Effect.ADVANCED) {

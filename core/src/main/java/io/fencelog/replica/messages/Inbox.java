@@ -30,6 +30,7 @@ public final class Inbox {
 
     private final List<Omission> omissions = new ArrayList<>();
     private final CRC32C checksum = new CRC32C();
+    private final RecordBatch delivery = new RecordBatch();
     private long contentHash;
     private int formatVersion = ReplicatedFormat.CURRENT;
 
@@ -150,6 +151,11 @@ public final class Inbox {
         }
     }
 
+    /** Returns whether {@link #takeDeferral} holds for any source. */
+    public boolean hasDeferrals() {
+        return !deferredSources.isEmpty();
+    }
+
     /** Returns whether an entry has deferred messages of {@code sourceShard} since the last call. */
     public boolean takeDeferral(int sourceShard) {
         boolean deferred = deferredSources.get(sourceShard);
@@ -173,7 +179,7 @@ public final class Inbox {
         }
         long previousGeneration = position.getGeneration();
         long previousCount = position.getCount();
-        if (position.advance(command, checksum) != InboundPosition.Effect.ADVANCED) {
+        if (position.advance(command, delivery, checksum) != InboundPosition.Effect.ADVANCED) {
             return 0;
         }
         contentHash = Hashing.combine(Hashing.combine(contentHash, position.getCount()), position.getHash());

@@ -53,11 +53,12 @@ public final class MessageCommands {
     public static boolean isValidDelivery(byte[] commands, int shardCount) {
         try {
             CommandCursor command = new CommandCursor(commands);
+            RecordBatch batch = new RecordBatch();
             boolean valid = true;
             while (valid && command.next()) {
                 valid = MessageStream.isStreamEpoch(getField(command, 0))
                         && getStream(command).sourceShard() < shardCount
-                        && hasValidBody(command);
+                        && hasValidBody(command, batch);
             }
             return valid;
         } catch (IndexOutOfBoundsException | IllegalArgumentException malformed) {
@@ -111,10 +112,12 @@ public final class MessageCommands {
     }
 
     void addDelivery(long epoch, MessageQueue messages, long firstNumber, long lastNumber, long lastHash) {
-        int batchBytes = RecordBatch.HEADER_BYTES + CLIENT_ID.length + messages.getRecordBytes(firstNumber, lastNumber);
-        beginCommand(CommandCursor.BATCH_TYPE, batchBytes + Long.BYTES);
-        RecordBatch.putHeader(buffer, CLIENT_ID, epoch, firstNumber, (int) (lastNumber - firstNumber + 1));
-        messages.copyRecords(firstNumber, lastNumber, buffer);
+        int recordBytes = messages.getRecordBytes(firstNumber, lastNumber);
+        int count = (int) (lastNumber - firstNumber + 1);
+        beginCommand(CommandCursor.BATCH_TYPE, RecordBatch.HEADER_BYTES + CLIENT_ID.length + recordBytes + Long.BYTES);
+        RecordBatch.putHeader(buffer, CLIENT_ID, epoch, firstNumber, count);
+        buffer.position(buffer.position() + recordBytes);
+        messages.copyRecords(lastNumber, count, buffer.array(), buffer.position());
         buffer.putLong(lastHash);
     }
 
@@ -134,12 +137,12 @@ public final class MessageCommands {
         buffer.put(type).putInt(bodyLength);
     }
 
-    private static boolean hasValidBody(CommandCursor command) {
+    private static boolean hasValidBody(CommandCursor command, RecordBatch batch) {
         if (command.getType() != CommandCursor.BATCH_TYPE) {
             return (command.getType() == START_STREAM || command.getType() == SKIP || command.getType() == DISPUTE)
                     && command.getBodyLength() == 3 * Long.BYTES;
         }
-        RecordBatch batch = new RecordBatch().wrap(command.getData(), command.getBodyIndex());
+        batch.wrap(command.getData(), command.getBodyIndex());
         Limits.checkRange("recordCount", batch.getRecordCount(), 1, RecordBatch.MAX_RECORDS);
         while (batch.next()) {
             Limits.checkRecord(batch.getKeyLength(), batch.getPayloadLength());

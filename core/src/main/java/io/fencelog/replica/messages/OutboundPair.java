@@ -36,10 +36,11 @@ public final class OutboundPair {
     /** The streams after that of generation 0. */
     private List<StreamStart> streams = List.of();
 
-    // Copies of the queue's totals, so that reading them causes no cache miss in its arrays.
-    private long sentCount;
-    private long queuedBytes;
-    private long firstQueuedMillis;
+    /** Whether the outbox lists this pair as due for spilling in the current entry. */
+    boolean isSpillCandidate;
+
+    /** The generation of the last element of {@link #streams}, or 0. */
+    private long lastStreamGeneration;
 
     private long sentHash;
     private long droppedCount;
@@ -60,8 +61,7 @@ public final class OutboundPair {
     OutboundPair(Outbox outbox, long initialCount) {
         this.outbox = outbox;
         droppedCount = initialCount;
-        queue = new MessageQueue(initialCount + 1);
-        readQueueTotals();
+        queue = new MessageQueue(outbox.getRing(), initialCount + 1);
     }
 
     /** Reverses {@link #writeTo}. */
@@ -74,8 +74,7 @@ public final class OutboundPair {
         destinationGeneration = input.readLong();
         byte[] queueBytes = new byte[input.readInt()];
         input.readFully(queueBytes);
-        queue = MessageQueue.decode(queueBytes, 0);
-        readQueueTotals();
+        queue = MessageQueue.decode(outbox.getRing(), queueBytes, 0);
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             addStream(new StreamStart(input.readLong(), input.readLong()));
         }
@@ -86,7 +85,7 @@ public final class OutboundPair {
     }
 
     public long getSentCount() {
-        return sentCount;
+        return queue.getLastNumber();
     }
 
     public long getAcknowledgedCount() {
@@ -244,12 +243,8 @@ public final class OutboundPair {
     }
 
     long send(byte[] key, int keyLength, byte[] payload, int payloadLength, long timestampMillis, CRC32C checksum) {
-        queue.add(key, keyLength, payload, payloadLength);
-        sentHash = queue.sealLast(sentHash, timestampMillis, checksum);
-        sentCount++;
-        firstQueuedMillis = queuedBytes == 0 ? timestampMillis : firstQueuedMillis;
-        queuedBytes += MessageQueue.ROW_BYTES + RecordBatch.RECORD_HEADER_BYTES + keyLength + payloadLength;
-        if (isClosed(streams.isEmpty() ? 0 : streams.get(streams.size() - 1).generation())) {
+        sentHash = queue.addHashed(key, keyLength, payload, payloadLength, sentHash, timestampMillis, checksum);
+        if (isClosed(lastStreamGeneration)) {
             addStream(new StreamStart(outbox.getGeneration(), getSentCount()));
         }
         return getSentCount();
@@ -276,7 +271,6 @@ public final class OutboundPair {
         addChunk(new SpilledChunk(lastNumber, queue.getHash(lastNumber), timestampMillis, offset, resultIndex));
         byte[] bytes = queue.encodeThrough(lastNumber);
         queue.removeThrough(lastNumber);
-        readQueueTotals();
         return bytes;
     }
 
@@ -291,12 +285,12 @@ public final class OutboundPair {
     }
 
     long getQueuedBytes() {
-        return queuedBytes;
+        return queue.getUsedBytes();
     }
 
     /** Returns the time of the oldest queued message, if there is one. */
     long getFirstQueuedMillis() {
-        return firstQueuedMillis;
+        return queue.getTimestampMillis(queue.getFirstNumber());
     }
 
     public long getSentHash() {
@@ -304,7 +298,7 @@ public final class OutboundPair {
     }
 
     long getBacklogBytes() {
-        return queuedBytes + (long) chunksByLastNumber.size() * CHUNK_HEAP_BYTES;
+        return getQueuedBytes() + (long) chunksByLastNumber.size() * CHUNK_HEAP_BYTES;
     }
 
     void writeTo(DataOutput output) throws IOException {
@@ -389,23 +383,19 @@ public final class OutboundPair {
     }
 
     private void dropThrough(long number) {
-        dropChunks(chunk -> chunk.lastNumber() <= number);
+        if (!chunksByLastNumber.isEmpty()) {
+            dropChunks(chunk -> chunk.lastNumber() <= number);
+        }
         if (queue.contains(number)) {
             droppedCount = number;
             droppedHash = queue.getHash(number);
             queue.removeThrough(number);
-            readQueueTotals();
         }
-    }
-
-    private void readQueueTotals() {
-        sentCount = queue.getLastNumber();
-        queuedBytes = queue.getUsedBytes();
-        firstQueuedMillis = queuedBytes == 0 ? 0 : queue.getTimestampMillis(queue.getFirstNumber());
     }
 
     private void addStream(StreamStart stream) {
         streams = Stream.concat(streams.stream(), Stream.of(stream)).toList();
+        lastStreamGeneration = stream.generation();
     }
 
     private void addChunk(SpilledChunk chunk) {

@@ -7,15 +7,13 @@ import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.ReplicatedFormat;
-import java.io.ByteArrayOutputStream;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.zip.CRC32C;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -49,30 +47,45 @@ public final class Outbox {
     /** From format 4 on, also above the shard's equal share of this, because one node may hold every shard. */
     private static final long CLUSTER_BACKLOG_BYTES = 16 << 20;
 
+    /**
+     * From format 5 on, an entry that sends at most this much per record permits {@link #STEADY_BACKLOG_FACTOR} times that share.
+     * Such a backlog is the messages in flight of a high rate over a long round trip, which spilling would only delay.
+     */
+    private static final int MAX_STEADY_BYTES_PER_RECORD = 512;
+
+    private static final int STEADY_BACKLOG_FACTOR = 4;
+
     /** All that an entry can send, so that the backlog on the heap stops growing. */
     private static final int MAX_SPILL_BYTES_PER_ENTRY =
             MAX_SENT_BYTES_BEFORE_DELIVERY + Limits.MAX_SENT_BYTES_PER_RECORD;
 
     private static final int V2_MAX_SPILL_BYTES_PER_ENTRY = 2 << 20;
 
-    private static final int PAIR_HEAP_BYTES = 128;
+    private static final int PAIR_HEAP_BYTES = 160;
 
     private final int shard;
     private final int shardCount;
 
+    /** The queued messages of all pairs. */
+    private final MessageRing ring = new MessageRing();
+
     /** Only the destinations that were ever sent a message. */
     private final Int2ObjectHashMap<OutboundPair> pairs = new Int2ObjectHashMap<>();
+
+    /** The keys of {@link #pairs}, for iteration in their order. */
+    private final BitSet destinations = new BitSet(0);
 
     private final OutboundPair unusedPair = new OutboundPair(this, 0);
     private final CRC32C checksum = new CRC32C();
 
     /** The pairs that became due for spilling in the current entry. */
-    private final Set<OutboundPair> spillCandidates = new LinkedHashSet<>();
+    private final List<OutboundPair> spillCandidates = new ArrayList<>();
 
     private long generation;
     private long contentHash;
     private long backlogBytes;
     private int formatVersion;
+    private long maxBacklogBytes = SPILL_BACKLOG_BYTES;
 
     /** The destinations of the messages since {@link #drainRecentDestinations}. Not part of the replicated state. */
     private final BitSet recentDestinations = new BitSet();
@@ -90,7 +103,7 @@ public final class Outbox {
         OutboundPair pair = pairs.get(destinationShard);
         if (pair == null) {
             pair = new OutboundPair(this, 0);
-            pairs.put(destinationShard, pair);
+            addPair(destinationShard, pair);
         }
         long previousBytes = pair.getQueuedBytes();
         long number = pair.send(key, keyLength, payload, payloadLength, timestampMillis, checksum);
@@ -100,7 +113,8 @@ public final class Outbox {
             contentHash =
                     OutputHash.extend(OutputHash.extend(contentHash, key, 0, keyLength), payload, 0, payloadLength);
         }
-        if (isSpillDue(pair, timestampMillis)) {
+        if (!pair.isSpillCandidate && isSpillDue(pair, timestampMillis, maxBacklogBytes)) {
+            pair.isSpillCandidate = true;
             spillCandidates.add(pair);
         }
         recentDestinations.set(destinationShard);
@@ -115,6 +129,11 @@ public final class Outbox {
             consumer.accept(destination);
         }
         recentDestinations.clear();
+    }
+
+    /** Returns the shards that were ever sent a message, in ascending order. */
+    public int[] listDestinations() {
+        return destinations.stream().toArray();
     }
 
     public OutboundPair getPair(int destinationShard) {
@@ -150,13 +169,14 @@ public final class Outbox {
 
     public void setFormatVersion(int formatVersion) {
         this.formatVersion = formatVersion;
-    }
-
-    /** Returns the {@link #getBacklogBytes} above which messages are spilled at any age. */
-    public long getMaxBacklogBytes() {
-        return formatVersion >= ReplicatedFormat.V4
+        maxBacklogBytes = formatVersion >= ReplicatedFormat.V4
                 ? Math.min(SPILL_BACKLOG_BYTES, CLUSTER_BACKLOG_BYTES / shardCount)
                 : SPILL_BACKLOG_BYTES;
+    }
+
+    /** Returns the {@link #getBacklogBytes} above which messages may be spilled at any age. */
+    public long getMaxBacklogBytes() {
+        return maxBacklogBytes;
     }
 
     /** Returns the heap that acknowledgements would free. */
@@ -172,36 +192,53 @@ public final class Outbox {
                 .orElse(Long.MAX_VALUE);
     }
 
-    /** Ends an entry, and returns it with the messages that it spills after its results. */
-    public AppliedEntry spillInto(AppliedEntry entry, long timestampMillis, int formatVersion) {
-        // History is read by offset, so an entry without records cannot hold a chunk.
-        if (spillCandidates.isEmpty() || entry.recordCount() == 0) {
-            spillCandidates.clear();
+    /** Ends an entry whose messages have {@code sentBytes}, and returns it with the messages that it spills after its results. */
+    public AppliedEntry spillInto(AppliedEntry entry, long timestampMillis, long sentBytes) {
+        if (spillCandidates.isEmpty()) {
             return entry;
         }
+        boolean isSteady = formatVersion >= ReplicatedFormat.V5
+                && sentBytes <= (long) entry.recordCount() * MAX_STEADY_BYTES_PER_RECORD;
+        long backlogLimit =
+                isSteady ? Math.min(SPILL_BACKLOG_BYTES, STEADY_BACKLOG_FACTOR * maxBacklogBytes) : maxBacklogBytes;
         int maxBytes = formatVersion < ReplicatedFormat.V3 ? V2_MAX_SPILL_BYTES_PER_ENTRY : MAX_SPILL_BYTES_PER_ENTRY;
-        ByteArrayOutputStream results = new ByteArrayOutputStream();
-        results.writeBytes(entry.results());
+        List<byte[]> chunks = new ArrayList<>();
+        int resultIndex = entry.results().length;
         for (OutboundPair pair : spillCandidates) {
-            while (isSpillDue(pair, timestampMillis) && results.size() - entry.results().length < maxBytes) {
+            pair.isSpillCandidate = false;
+            // History is read by offset, so an entry without records cannot hold a chunk.
+            while (entry.recordCount() > 0
+                    && isSpillDue(pair, timestampMillis, backlogLimit)
+                    && resultIndex - entry.results().length < maxBytes) {
                 backlogBytes -= pair.getBacklogBytes();
-                results.writeBytes(pair.spill(MAX_CHUNK_BYTES, entry.firstOffset(), results.size()));
+                byte[] chunk = pair.spill(MAX_CHUNK_BYTES, entry.firstOffset(), resultIndex);
                 backlogBytes += pair.getBacklogBytes();
+                chunks.add(chunk);
+                resultIndex += chunk.length;
             }
-            pair.getQueue().trimCapacity();
         }
         spillCandidates.clear();
+        if (chunks.isEmpty()) {
+            return entry;
+        }
+        trimRing();
+        ByteBuffer results = ByteBuffer.allocate(resultIndex).put(entry.results());
+        chunks.forEach(results::put);
         return new AppliedEntry(
-                entry.entry(), entry.firstOffset(), entry.recordCount(), results.toByteArray(), entry.sequenceRows());
+                entry.entry(), entry.firstOffset(), entry.recordCount(), results.array(), entry.sequenceRows());
     }
 
     /** Reads a field in each cache line of every pair, and returns a meaningless sum. */
     long prefetchPairs() {
         long sum = 0;
         for (OutboundPair pair : pairs.values()) {
-            sum += pair.getSentCount() + pair.getDestinationGeneration();
+            sum += pair.getQueuedBytes() + pair.getFirstQueuedMillis() + pair.getSentHash();
         }
         return sum;
+    }
+
+    MessageRing getRing() {
+        return ring;
     }
 
     int getShard() {
@@ -212,7 +249,7 @@ public final class Outbox {
         for (int destination = 0; destination < shardCount; destination++) {
             long sentCount = migration.getInitialSentCount(destination);
             if (sentCount > 0) {
-                pairs.put(destination, new OutboundPair(this, sentCount));
+                addPair(destination, new OutboundPair(this, sentCount));
             }
         }
     }
@@ -223,13 +260,20 @@ public final class Outbox {
                 .limit(command.getBodyIndex() + command.getBodyLength());
         if (command.getType() == MessageCommands.ACKNOWLEDGE) {
             acknowledgePair((int) body.getLong(), body.getLong(), body.getLong(), body.getLong(), body.getLong());
-            return;
+        } else {
+            long destinationGeneration = body.getLong();
+            long streamGeneration = body.getLong();
+            while (body.hasRemaining()) {
+                acknowledgePair(
+                        body.getChar(), destinationGeneration, streamGeneration, body.getLong(), body.getLong());
+            }
         }
-        long destinationGeneration = body.getLong();
-        long streamGeneration = body.getLong();
-        while (body.hasRemaining()) {
-            acknowledgePair(body.getChar(), destinationGeneration, streamGeneration, body.getLong(), body.getLong());
-        }
+        trimRing();
+    }
+
+    /** A shard within its limit keeps its array, which a steady load fills again after each acknowledgement. */
+    private void trimRing() {
+        ring.trimCapacity(2 * maxBacklogBytes);
     }
 
     private void acknowledgePair(
@@ -245,9 +289,9 @@ public final class Outbox {
         contentHash = Hashing.combine(contentHash, pair.getAcknowledgedCount());
     }
 
-    /** Arrays grow by doubling, so they take up to twice their contents. */
+    /** The ring grows by doubling, so it may soon take twice its contents. */
     long getHeapBytes() {
-        return (long) pairs.size() * PAIR_HEAP_BYTES + 2 * backlogBytes;
+        return (long) pairs.size() * PAIR_HEAP_BYTES + Math.max(ring.getArray().length, 2 * backlogBytes);
     }
 
     public long getContentHash() {
@@ -258,7 +302,7 @@ public final class Outbox {
         output.writeLong(generation);
         output.writeLong(contentHash);
         output.writeInt(pairs.size());
-        for (int destination : new TreeSet<>(pairs.keySet())) {
+        for (int destination : listDestinations()) {
             output.writeInt(destination);
             getPair(destination).writeTo(output);
         }
@@ -269,15 +313,19 @@ public final class Outbox {
         contentHash = input.readLong();
         for (int remaining = input.readInt(); remaining > 0; remaining--) {
             int destination = input.readInt();
-            pairs.put(destination, new OutboundPair(this, input));
+            addPair(destination, new OutboundPair(this, input));
             backlogBytes += getPair(destination).getBacklogBytes();
         }
     }
 
-    private boolean isSpillDue(OutboundPair pair, long timestampMillis) {
+    private void addPair(int destination, OutboundPair pair) {
+        pairs.put(destination, pair);
+        destinations.set(destination);
+    }
+
+    private boolean isSpillDue(OutboundPair pair, long timestampMillis, long backlogLimit) {
         return pair.getQueuedBytes() >= Math.min(FULL_CHUNK_BYTES, FIRST_CHUNK_BYTES * (pair.getChunkCount() + 1))
-                && (backlogBytes > getMaxBacklogBytes()
-                        || timestampMillis - pair.getFirstQueuedMillis() >= SPILL_AGE_MILLIS);
+                && (backlogBytes > backlogLimit || timestampMillis - pair.getFirstQueuedMillis() >= SPILL_AGE_MILLIS);
     }
 
     private void dropChunksBefore(OutboundPair pair, long endOffset) {

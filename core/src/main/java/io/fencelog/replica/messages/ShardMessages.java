@@ -18,6 +18,9 @@ import java.util.stream.IntStream;
 
 /** The part of a shard's state that makes each message apply exactly once, in the order of its shard pair. */
 public final class ShardMessages {
+    /** Covers both directions of a pair without its backlog, so that the array of a snapshot rarely grows. */
+    private static final int SNAPSHOT_BYTES_PER_PAIR = 128;
+
     private final int shardCount;
     private final StateMachine machine;
     private final Outbox outbox;
@@ -108,7 +111,8 @@ public final class ShardMessages {
 
     /** Copies the state, which spilling keeps small. */
     public StateMachine.Snapshot snapshot() {
-        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream(Math.toIntExact(
+                outbox.getBacklogBytes() + (long) outbox.listDestinations().length * SNAPSHOT_BYTES_PER_PAIR));
         try (DataOutputStream output = new DataOutputStream(bytes)) {
             outbox.writeTo(output);
             inbox.writeTo(output);

@@ -11,6 +11,6 @@ import io.fencelog.protocol.AppliedEntry;
  */
 public record SpilledChunk(long lastNumber, long lastHash, long timestampMillis, long offset, int resultIndex) {
     public MessageQueue decodeMessages(AppliedEntry entry) {
-        return MessageQueue.decode(entry.results(), resultIndex);
+        return MessageQueue.decode(new MessageRing(), entry.results(), resultIndex);
     }
 }

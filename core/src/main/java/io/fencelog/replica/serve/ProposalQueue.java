@@ -40,8 +40,8 @@ public final class ProposalQueue implements ApplyListener {
     private static final int MIN_CONTROL_BYTES = 128;
     private static final int MAX_WAITING_MESSAGE_BYTES = 4096;
 
-    /** A shard counts as busy for this long after an entry with a command. See journal/cheap-confirmation.md. */
-    private static final int BUSY_SHARD_MILLIS = 10;
+    /** See {@link #shouldMessagesWait}. */
+    private static final long MAX_BUSY_NANOS = 10_000_000;
 
     /** Where an entry's commands are cut, and also its messages, so that both with their last element can be compressed. */
     private static final int COMPRESSIBLE_PART_BYTES = EntryCompression.MAX_ORIGINAL_BYTES / 3;
@@ -69,7 +69,8 @@ public final class ProposalQueue implements ApplyListener {
     private int resultBytesPerRecord;
 
     private long queuedBytes;
-    private long nextMessageEntryMillis = Long.MIN_VALUE;
+    private long lastCommandNanos;
+    private long busyNanos;
     private long nextProposalMillis = Long.MIN_VALUE;
     private long clockRetryMillis = Long.MIN_VALUE;
 
@@ -203,7 +204,7 @@ public final class ProposalQueue implements ApplyListener {
         timestampMillis = Math.max(timestampMillis, clockMillis);
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
         if (!queued.isEmpty()) {
-            nextMessageEntryMillis = context.getNowMillis() + BUSY_SHARD_MILLIS;
+            lastCommandNanos = queued.element().arrivalNanos();
         }
         queuedBytes = 0;
         messageEntryRequested = false;
@@ -267,9 +268,10 @@ public final class ProposalQueue implements ApplyListener {
         if (replies.isEmpty()) {
             return;
         }
-        context.metrics()
-                .recordCommitLatency(
-                        context.time().getMonotonicNanos() - proposed.element().arrivalNanos());
+        long commitLatencyNanos =
+                context.time().getMonotonicNanos() - proposed.element().arrivalNanos();
+        context.metrics().recordCommitLatency(commitLatencyNanos);
+        busyNanos = Math.min(MAX_BUSY_NANOS, 2 * commitLatencyNanos);
         int resultIndex = 0;
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
@@ -309,7 +311,7 @@ public final class ProposalQueue implements ApplyListener {
 
     /** Every tick flushes the replica, so commands that wait for the interval need no timer. */
     public boolean isProposalDue() {
-        return (!queued.isEmpty() || isMessageEntryDue())
+        return (!queued.isEmpty() || messageEntryRequested)
                 && !leader.isTransferring()
                 && !leader.isThrottled()
                 && context.getNowMillis() >= clockRetryMillis
@@ -317,11 +319,16 @@ public final class ProposalQueue implements ApplyListener {
                         || queuedBytes >= context.tuning().chunkBytes());
     }
 
-    /** A busy shard soon has another entry, which a few messages can join. An entry of their own would cost every replica as much. */
-    private boolean isMessageEntryDue() {
-        return messageEntryRequested
-                && (context.getNowMillis() >= nextMessageEntryMillis
-                        || messageCommands.getLength() > MAX_WAITING_MESSAGE_BYTES);
+    /**
+     * Returns whether a few message commands should wait for the next entry with a command, since one of their own would cost every
+     * replica as much. That entry is expected for two commit latencies after the last, so the wait stays in proportion to a commit.
+     * A wait shorter than {@code retryNanos} could not end in time, and does not begin.
+     */
+    public boolean shouldMessagesWait(long retryNanos) {
+        return messageCommands.getLength() > 0
+                && messageCommands.getLength() <= MAX_WAITING_MESSAGE_BYTES
+                && busyNanos >= retryNanos
+                && context.time().getMonotonicNanos() - lastCommandNanos < busyNanos;
     }
 
     private void finish(Proposal proposal, @Nullable Reply reply) {

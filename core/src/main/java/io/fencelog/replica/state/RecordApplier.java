@@ -129,7 +129,7 @@ final class RecordApplier implements StateSection {
                 results.copyFrom(0),
                 sequenceRows.takeRows());
         results.clear();
-        return messages.getOutbox().spillInto(applied, position.getTimestampMillis(), versions.getFormatVersion());
+        return messages.getOutbox().spillInto(applied, position.getTimestampMillis(), lastSentBytes);
     }
 
     void applyMessageCommand(CommandCursor command) {

@@ -112,8 +112,8 @@ class ShardMessagesTest {
         for (int shard = 1; shard < 5; shard++) {
             source.getOutbox().send(shard, KEY, 1, KEY, 1, 0);
             long hash = source.getOutbox().getPair(shard).getSentHash() + (shard == 2 ? 1 : 0);
-            receipts.add(
-                    new MessageReceipt(0, shard, shard == 4 ? 7 : 0, 0, 1, hash, MessageReceipt.Kind.PROGRESS, false));
+            receipts.add(new MessageReceipt(
+                    0, shard, shard == 4 ? 7 : 0, 0, 1, hash, MessageReceipt.Kind.PROGRESS, false, 0));
         }
         MessageCommands commands = new MessageCommands();
         commands.addAcknowledgements(receipts);
@@ -231,7 +231,8 @@ class ShardMessagesTest {
                 position.getCount(),
                 position.getHash(),
                 MessageReceipt.Kind.PROGRESS,
-                false)));
+                false,
+                0)));
         applyCommands(source, commands.takeBytes());
     }
 

@@ -21,15 +21,15 @@ class BacklogLimitTest {
     private static final SessionId SESSION = new SessionId("client", 1);
 
     @ParameterizedTest
-    @CsvSource({"3, 3000000, 4194304", "4, 0, 419430"})
+    @CsvSource({"3, 3000000, 4194304", "4, 0, 419430", "5, 0, 419430"})
     void shardKeepsItsShareOfTheClusterLimitFromFormat4On(int formatVersion, long minBytes, long maxBytes)
             throws IOException {
-        ShardState state = new ShardState(0, SHARD_COUNT, new BurstMachine());
+        ShardState state = new ShardState(0, SHARD_COUNT, new BurstMachine(950, 2000));
         applyEntry(state, 1, new Command.RaiseVersion(formatVersion, 1), new Command.Open(SESSION));
         ByteArrayOutputStream snapshot = new ByteArrayOutputStream();
         state.snapshot().writeTo(snapshot);
         ShardState restored = ShardState.restore(
-                0, SHARD_COUNT, new BurstMachine(), new ByteArrayInputStream(snapshot.toByteArray()));
+                0, SHARD_COUNT, new BurstMachine(950, 2000), new ByteArrayInputStream(snapshot.toByteArray()));
 
         for (ShardState replica : List.of(state, restored)) {
             applyEntry(replica, 2, TestShard.createAppend(SESSION, 1, ""));
@@ -38,15 +38,30 @@ class BacklogLimitTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"4, 400000, 419430", "5, 1650000, 1677720"})
+    void recordsWithOneSmallMessageMayFillFourSharesFromFormat5On(int formatVersion, long minBytes, long maxBytes) {
+        ShardState state = new ShardState(0, SHARD_COUNT, new BurstMachine(1, 400));
+        applyEntry(state, 1, new Command.RaiseVersion(formatVersion, 1), new Command.Open(SESSION));
+        long peakBytes = 0;
+
+        for (int sequence = 1; sequence <= 10_000; sequence++) {
+            applyEntry(state, 1 + sequence, TestShard.createAppend(SESSION, sequence, ""));
+            peakBytes = Math.max(peakBytes, state.getMessages().getOutbox().getBacklogBytes());
+        }
+
+        assertThat(peakBytes).isBetween(minBytes, maxBytes);
+    }
+
     private static void applyEntry(ShardState state, long index, Command... commands) {
         state.apply(new LogEntry(index, 1, LogEntry.Kind.COMMANDS, EntryBuilder.encode(0, List.of(commands))), null);
     }
 
-    private static final class BurstMachine implements StateMachine {
+    private record BurstMachine(int messageCount, int payloadBytes) implements StateMachine {
         @Override
         public byte[] apply(RecordView record) {
-            for (int index = 0; index < 950; index++) {
-                record.sendMessage(1, new byte[0], new byte[2000]);
+            for (int index = 0; index < messageCount; index++) {
+                record.sendMessage(1, new byte[0], new byte[payloadBytes]);
             }
             return new byte[0];
         }

@@ -70,7 +70,8 @@ final class DeliveryCodec {
                     .receivedCount(receipt.receivedCount())
                     .receivedHash(receipt.receivedHash())
                     .kind(toOrdinal(receipt.kind()))
-                    .stateFull(toFlag(receipt.stateFull()));
+                    .stateFull(toFlag(receipt.stateFull()))
+                    .windowBytes(receipt.windowBytes());
         }
     }
 
@@ -89,7 +90,8 @@ final class DeliveryCodec {
                     pairs.receivedCount(),
                     pairs.receivedHash(),
                     RECEIPT_KINDS[pairs.kind()],
-                    pairs.stateFull() != 0));
+                    pairs.stateFull() != 0,
+                    pairs.windowBytes()));
         }
         return new PeerMessage.Receipts(fields.targetId(), fields.relayed() != 0, receipts);
     }
