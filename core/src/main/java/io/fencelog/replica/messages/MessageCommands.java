@@ -117,7 +117,7 @@ public final class MessageCommands {
         beginCommand(CommandCursor.BATCH_TYPE, RecordBatch.HEADER_BYTES + CLIENT_ID.length + recordBytes + Long.BYTES);
         RecordBatch.putHeader(buffer, CLIENT_ID, epoch, firstNumber, count);
         buffer.position(buffer.position() + recordBytes);
-        messages.copyRecords(lastNumber, count, buffer.array(), buffer.position());
+        messages.copyRecords(lastNumber, count, buffer);
         buffer.putLong(lastHash);
     }
 

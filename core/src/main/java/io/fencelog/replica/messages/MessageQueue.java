@@ -131,14 +131,14 @@ public final class MessageQueue {
         return getEndBytes(findRow(throughNumber)) - getStartBytes(findRow(fromNumber));
     }
 
-    /** Copies the records of the {@code count} messages through {@code throughNumber}, so that they end at {@code endIndex}. */
-    void copyRecords(long throughNumber, int count, byte[] output, int endIndex) {
-        int outputIndex = endIndex;
+    /** Copies the records of the {@code count} messages through {@code throughNumber}, so that they end at the position of {@code output}. */
+    void copyRecords(long throughNumber, int count, ByteBuffer output) {
+        int outputIndex = output.position();
         for (long number = throughNumber; number > throughNumber - count; number--) {
             int index = findRow(number);
             int recordBytes = getRecordBytes(index);
             outputIndex -= recordBytes;
-            System.arraycopy(ring.getArray(), index + RECORD_FIELD, output, outputIndex, recordBytes);
+            output.put(outputIndex, ring.getArray(), index + RECORD_FIELD, recordBytes);
         }
     }
 
@@ -168,7 +168,7 @@ public final class MessageQueue {
                     .putLong(getTimestampMillis(number))
                     .putLong(getEndBytes(findRow(number)) - removedBytes);
         }
-        copyRecords(throughNumber, count, bytes, bytes.length);
+        copyRecords(throughNumber, count, output.position(bytes.length));
         return bytes;
     }
 

@@ -141,7 +141,10 @@ class MessageQueueTest {
         }
         assertThat(queue.findBatchEnd(fromNumber, Long.MAX_VALUE, maxBytes)).isEqualTo(number - 1);
         byte[] records = new byte[queue.getRecordBytes(fromNumber, number - 1)];
-        queue.copyRecords(number - 1, (int) (number - fromNumber), records, records.length);
+        queue.copyRecords(
+                number - 1,
+                (int) (number - fromNumber),
+                ByteBuffer.wrap(records).position(records.length));
         assertThat(records).isEqualTo(expected.toByteArray());
     }
 }
