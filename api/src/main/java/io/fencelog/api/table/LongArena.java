@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** A growable array of {@code long} values that start as 0. An address stays valid forever. */
+/** A growable array of {@code long} values that start as 0. An address stays valid forever. A page takes memory from its first write. */
 public final class LongArena {
-    private static final int PAGE_SHIFT = 10;
+    private static final int PAGE_SHIFT = 7;
     private static final int PAGE_VALUES = 1 << PAGE_SHIFT;
     private static final int GENERATION = 0;
     private static final int FIRST_VALUE = 1;
@@ -21,11 +21,18 @@ public final class LongArena {
     /** Loading this many consecutive values takes less time than one cache miss. */
     private static final int PREFETCHED_VALUES_PER_ACCESS = 128;
 
+    /** A snapshot of at least this size omits the unwritten pages, if they are the majority. */
+    private static final long MIN_SPARSE_SIZE = 4096;
+
+    /** Stands for every unwritten page of every arena. Its generation precedes all others. */
+    private static final long[] ZERO_PAGE = new long[FIRST_VALUE + PAGE_VALUES];
+
     private final List<long[]> pages = new ArrayList<>();
 
     /** Invariant: a page of an earlier generation may belong to a snapshot, so it is copied before a write. */
-    private long generation;
+    private long generation = 1;
 
+    private int writtenPageCount;
     private long size;
     private long contentHash;
 
@@ -35,14 +42,20 @@ public final class LongArena {
     /** Reads exactly the bytes that a {@link #snapshot} wrote. */
     public static LongArena restore(DataInput input) throws IOException {
         LongArena arena = new LongArena();
-        byte[] bytes = new byte[PAGE_VALUES * Long.BYTES];
-        for (long remaining = input.readLong(); remaining > 0; remaining -= PAGE_VALUES) {
-            int count = (int) Math.min(remaining, PAGE_VALUES);
-            input.readFully(bytes, 0, count * Long.BYTES);
-            ByteBuffer values = ByteBuffer.wrap(bytes);
-            for (long address = arena.allocate(count); address < arena.size; address++) {
-                arena.set(address, values.getLong());
-            }
+        long sizeOrComplement = input.readLong();
+        if (sizeOrComplement >= 0) {
+            arena.readValues(input, sizeOrComplement);
+            return arena;
+        }
+        long size = ~sizeOrComplement;
+        Limits.checkRange("sparse arena size", size, 0, Integer.MAX_VALUE);
+        while (arena.size < size) {
+            int zeroCount = input.readInt();
+            int valueCount = input.readInt();
+            Limits.checkRange("zeroCount", zeroCount, 0, size - arena.size);
+            Limits.checkRange("valueCount", valueCount, 1, size - arena.size - zeroCount);
+            arena.allocate(zeroCount);
+            arena.readValues(input, valueCount);
         }
         return arena;
     }
@@ -52,9 +65,7 @@ public final class LongArena {
         Limits.checkRange("count", count, 0, Integer.MAX_VALUE);
         size += count;
         while ((long) pages.size() * PAGE_VALUES < size) {
-            long[] page = new long[FIRST_VALUE + PAGE_VALUES];
-            page[GENERATION] = generation;
-            pages.add(page);
+            pages.add(ZERO_PAGE);
         }
         return size - count;
     }
@@ -67,6 +78,7 @@ public final class LongArena {
         int pageIndex = getPageIndex(address);
         long[] page = pages.get(pageIndex);
         if (page[GENERATION] != generation) {
+            writtenPageCount += isWritten(page) ? 0 : 1;
             page = page.clone();
             page[GENERATION] = generation;
             pages.set(pageIndex, page);
@@ -96,9 +108,9 @@ public final class LongArena {
         return size;
     }
 
-    /** Returns the size of the pages in constant time. */
+    /** Returns the size of the written pages in constant time. */
     public long getHeapBytes() {
-        return (long) pages.size() * PAGE_VALUES * Long.BYTES;
+        return (long) writtenPageCount * PAGE_VALUES * Long.BYTES;
     }
 
     /** Returns a hash of the non-zero values and their addresses in constant time. */
@@ -106,28 +118,63 @@ public final class LongArena {
         return contentHash;
     }
 
-    /** Returns a frozen view, written as an int64 size and an int64 per value (big-endian). */
+    /**
+     * Returns a frozen view, written as an int64 size and an int64 per value (big-endian). A sparse arena has the complement of its
+     * size, and then runs: an int32 count of omitted zeros, an int32 count of values, and those values.
+     */
     public StateMachine.Snapshot snapshot() {
         List<long[]> frozenPages = new ArrayList<>(pages);
         long frozenSize = size;
         long frozenHash = contentHash;
+        boolean isSparse = size >= MIN_SPARSE_SIZE && size <= Integer.MAX_VALUE && writtenPageCount < pages.size() / 2;
         generation++;
-        return output -> {
-            new DataOutputStream(output).writeLong(frozenSize);
-            byte[] bytes = new byte[PAGE_VALUES * Long.BYTES];
-            long remaining = frozenSize;
+        return stream -> {
+            DataOutputStream output = new DataOutputStream(stream);
+            output.writeLong(isSparse ? ~frozenSize : frozenSize);
+            ByteBuffer buffer = ByteBuffer.allocate(PAGE_VALUES * Long.BYTES);
+            long address = 0;
+            int zeroCount = 0;
             long computedHash = 0;
             for (long[] page : frozenPages) {
-                int count = (int) Math.min(remaining, PAGE_VALUES);
-                ByteBuffer.wrap(bytes).asLongBuffer().put(page, FIRST_VALUE, count);
-                output.write(bytes, 0, count * Long.BYTES);
-                for (int index = 0; index < count; index++) {
-                    computedHash += Hashing.hashChange(frozenSize - remaining + index, 0, page[FIRST_VALUE + index]);
+                int count = (int) Math.min(frozenSize - address, PAGE_VALUES);
+                if (isSparse && !isWritten(page) && address + count < frozenSize) {
+                    zeroCount += count;
+                } else {
+                    if (isSparse) {
+                        output.writeInt(zeroCount);
+                        output.writeInt(count);
+                        zeroCount = 0;
+                    }
+                    buffer.asLongBuffer().put(page, FIRST_VALUE, count);
+                    output.write(buffer.array(), 0, count * Long.BYTES);
+                    for (int index = 0; index < count; index++) {
+                        computedHash += Hashing.hashChange(address + index, 0, page[FIRST_VALUE + index]);
+                    }
                 }
-                remaining -= count;
+                address += count;
             }
             CorruptStateException.checkHash(computedHash, frozenHash);
         };
+    }
+
+    /** Appends {@code valueCount} values, and leaves a page of zeros unwritten. */
+    private void readValues(DataInput input, long valueCount) throws IOException {
+        ByteBuffer buffer = ByteBuffer.allocate(PAGE_VALUES * Long.BYTES);
+        for (long remaining = valueCount; remaining > 0; remaining -= PAGE_VALUES) {
+            int count = (int) Math.min(remaining, PAGE_VALUES);
+            input.readFully(buffer.array(), 0, count * Long.BYTES);
+            buffer.clear();
+            for (long address = allocate(count); address < size; address++) {
+                long value = buffer.getLong();
+                if (value != 0) {
+                    set(address, value);
+                }
+            }
+        }
+    }
+
+    private static boolean isWritten(long[] page) {
+        return page[GENERATION] != 0;
     }
 
     private int getPageIndex(long address) {

@@ -35,7 +35,7 @@ class CorruptTableTest {
         flipBit(
                 (long[]) FieldSupport.extraction()
                         .fieldValue("pages", List.class, arena)
-                        .get(2),
+                        .get(2500 / 128),
                 VALUE);
 
         assertCorrupt(arena.snapshot());

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.StateMachine;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -31,6 +34,27 @@ class LongArenaTest {
                 .isEqualTo(expected);
         assertThat(restored.getContentHash()).isEqualTo(expectedHash).isNotEqualTo(arena.getContentHash());
         assertThat(restored.get(restored.allocate(1))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 127, 128, 20_000, 23_999})
+    void unwrittenPagesTakeNeitherHeapNorSpaceInASnapshot(int address) throws IOException {
+        LongArena arena = new LongArena();
+        arena.allocate(24_000);
+        assertThat(arena.getHeapBytes()).isZero();
+        arena.set(address, 5);
+        arena.set(10_000, -6);
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        arena.snapshot().writeTo(bytes);
+
+        LongArena restored = LongArena.restore(new DataInputStream(new ByteArrayInputStream(bytes.toByteArray())));
+
+        assertThat(bytes.size()).isLessThan(3000);
+        assertThat(restored.getHeapBytes()).isEqualTo(arena.getHeapBytes()).isEqualTo(2048);
+        assertThat(LongStream.range(0, restored.size()).map(restored::get).toArray())
+                .isEqualTo(LongStream.range(0, 24_000).map(arena::get).toArray());
+        assertThat(LongStream.range(0, 24_000).map(arena::get).sum()).isEqualTo(-1);
+        assertThat(restored.getContentHash()).isEqualTo(arena.getContentHash());
     }
 
     @Test

@@ -8,10 +8,14 @@ import java.util.stream.IntStream;
 
 /**
  * A hash set of row addresses, without removal. It stores no hash, because the row's key yields it, so a row takes 5 to
- * 8 bytes. Each partition is a linear-probing table that grows by itself, so an insertion never rehashes all rows.
+ * 8 bytes. Each partition is a linear-probing table that grows by itself, so an insertion never rehashes many rows.
  */
 final class RowIndex {
     private static final int PARTITION_COUNT = 1024;
+
+    /** Up to this size, one partition has all rows, because every shard has several of these sets. */
+    private static final int MAX_UNPARTITIONED_ROWS = 256;
+
     private static final int BYTES_PER_ROW = 7;
     private static final int[] EMPTY_PARTITION = new int[1];
 
@@ -19,16 +23,15 @@ final class RowIndex {
     private static final long SEED = new SplittableRandom().nextLong();
 
     /** Invariant: every partition has an empty slot, which is 0. */
-    private final int[][] partitions = new int[PARTITION_COUNT][];
+    private int[][] partitions = new int[0][];
 
-    private final int[] rowCounts = new int[PARTITION_COUNT];
+    private int[] rowCounts = new int[0];
     private final LongUnaryOperator rowHashes;
     private long rowCount;
 
     RowIndex(LongUnaryOperator rowHashes, int expectedRowCount) {
         this.rowHashes = rowHashes;
-        int slotCount = expectedRowCount / PARTITION_COUNT * 5 / 3;
-        Arrays.setAll(partitions, partition -> slotCount == 0 ? EMPTY_PARTITION : new int[slotCount]);
+        createPartitions(expectedRowCount);
     }
 
     /** Returns the row that has {@code hash}, or 0. */
@@ -43,6 +46,11 @@ final class RowIndex {
 
     /** Adds a row whose hash no other row has. */
     void addRow(long row, long hash) {
+        if (partitions.length == 1 && rowCount == MAX_UNPARTITIONED_ROWS) {
+            IntStream rows = freezeRows(Long.MAX_VALUE);
+            createPartitions(MAX_UNPARTITIONED_ROWS + 1);
+            rows.forEach(movedRow -> addRow(movedRow, rowHashes.applyAsLong(movedRow)));
+        }
         int partition = getPartition(hash);
         int[] slots = partitions[partition];
         if (4L * ++rowCounts[partition] > 3L * slots.length) {
@@ -75,6 +83,15 @@ final class RowIndex {
                 .filter(row -> row != 0 && row < endAddress);
     }
 
+    /** Empties this set. */
+    private void createPartitions(int expectedRowCount) {
+        partitions = new int[expectedRowCount > MAX_UNPARTITIONED_ROWS ? PARTITION_COUNT : 1][];
+        rowCounts = new int[partitions.length];
+        rowCount = 0;
+        int slotCount = expectedRowCount / partitions.length * 5 / 3;
+        Arrays.setAll(partitions, partition -> slotCount == 0 ? EMPTY_PARTITION : new int[slotCount]);
+    }
+
     private static void insertRow(int[] slots, int row, long hash) {
         int slot = getHomeSlot(hash, slots);
         while (slots[slot] != 0) {
@@ -83,8 +100,8 @@ final class RowIndex {
         slots[slot] = row;
     }
 
-    private static int getPartition(long hash) {
-        return (int) Hashing.mix(hash ^ SEED) & (PARTITION_COUNT - 1);
+    private int getPartition(long hash) {
+        return (int) Hashing.mix(hash ^ SEED) & (partitions.length - 1);
     }
 
     private static int getHomeSlot(long hash, int[] slots) {

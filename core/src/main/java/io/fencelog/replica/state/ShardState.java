@@ -41,7 +41,9 @@ public final class ShardState {
 
     static {
         // Links the lambdas of snapshot() during start-up. Otherwise the first snapshot stalls the event loop for 5 ms.
-        new ShardState(0, 1, new LogStateMachine()).snapshot();
+        ShardState state = new ShardState(0, 1, new LogStateMachine());
+        state.snapshot();
+        state.commandTable.checkRules();
         // Likewise for the derivation of the command layouts.
         CommandType.ofId(CommandCursor.BATCH_TYPE);
     }
