@@ -57,7 +57,7 @@ final class ApplyCost {
         final ShardState leader;
         final ShardState follower;
         final RecordReader reader;
-        final List<Command> commands = new ArrayList<>(List.of(new Command.RaiseVersion(ReplicatedFormat.V2, 1)));
+        final List<Command> commands = new ArrayList<>(List.of(new Command.RaiseVersion(ReplicatedFormat.CURRENT, 2)));
         final MessageCommands messages = new MessageCommands();
         final long[] sequences = new long[sessions.size()];
         long lastIndex;

@@ -363,6 +363,10 @@ public final class Replica extends ReplicaCore {
         return true;
     }
 
+    public long getCommitLatencyNanos() {
+        return service == null ? 0 : service.proposals.getCommitLatencyNanos();
+    }
+
     public long getUnappliedMessageBytes() {
         return service == null ? 0 : service.proposals.getUnappliedMessageBytes();
     }

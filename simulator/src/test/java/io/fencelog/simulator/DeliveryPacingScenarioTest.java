@@ -96,6 +96,28 @@ class DeliveryPacingScenarioTest extends MessageScenario {
     }
 
     @Test
+    void busyRouteSendsOncePerCommitLatencyAndASilentOneAtOnce() {
+        startUsedPair(Profile.createForBacklogs(SHARD_COUNT));
+        network.raiseDelayGradually(Packet::isBetweenNodes, 10, 200);
+        events.runFor(3000);
+        for (int round = 0; round < 500; round++) {
+            submitTransfer();
+            events.runFor(2);
+        }
+        awaitCredits(1, 501, 150);
+        assertThat(deliveries).hasSizeBetween(40, 80);
+
+        // The node's last release precedes this credit's confirmation by a few milliseconds.
+        submitTransfer();
+        events.runFor(3);
+        submitTransfer();
+        events.runFor(3);
+        commitTransfers(2, 1);
+        events.runFor(2);
+        assertThat(deliveries).anyMatch(delivery -> delivery.shard() == 2);
+    }
+
+    @Test
     void creditsShareTheEntriesOfABusyShard() {
         startUsedPair(Profile.createForBacklogs(SHARD_COUNT));
         cluster.getNodes().forEach(node -> node.disk.addDelay(4));

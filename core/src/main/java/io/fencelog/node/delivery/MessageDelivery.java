@@ -37,6 +37,7 @@ public final class MessageDelivery {
     private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 50;
 
     final HistoryReadQueue historyReads = new HistoryReadQueue();
+    final RoutePacer pacer = new RoutePacer();
 
     private final DeliveryHost host;
     private final List<Route> routes = new ArrayList<>();
@@ -173,13 +174,15 @@ public final class MessageDelivery {
      */
     public boolean flush(boolean writing) {
         historyReads.startReads();
-        if (routesToFlush.isEmpty() && waitingReplicas.isEmpty()) {
+        if (routesToFlush.isEmpty() && !pacer.hasHeldRoutes() && waitingReplicas.isEmpty()) {
             return false;
         }
         long nowNanos = host.getTime().getMonotonicNanos();
+        long retryNanos = writing ? MAX_ENTRY_WAIT_NANOS : TICK_NANOS;
+        pacer.releaseRoutes(nowNanos, retryNanos, routesToFlush);
         for (int remaining = routesToFlush.size(); remaining > 0; remaining--) {
             Route route = routesToFlush.remove();
-            if (!route.tryFlush(writing ? nowNanos - MAX_FRAME_WAIT_NANOS : Long.MAX_VALUE)) {
+            if (!route.tryFlush(nowNanos, writing ? nowNanos - MAX_FRAME_WAIT_NANOS : Long.MAX_VALUE)) {
                 routesToFlush.add(route);
             }
         }
@@ -187,7 +190,6 @@ public final class MessageDelivery {
             return false;
         }
         entryWaitStartNanos = nowNanos;
-        long retryNanos = writing ? MAX_ENTRY_WAIT_NANOS : TICK_NANOS;
         return waitingReplicas.removeIf(replica -> replica.tryProposeMessageCommands(retryNanos));
     }
 
@@ -210,8 +212,10 @@ public final class MessageDelivery {
         }
     }
 
-    void requestFlush(Route route) {
-        routesToFlush.add(route);
+    void requestFlush(Route route, long silenceNanos) {
+        if (!pacer.tryHoldRoute(route, silenceNanos)) {
+            routesToFlush.add(route);
+        }
     }
 
     /** Returns the buffer of message commands for the next entry of {@code replica}, which must be serving. */

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /** The path from all shards that this node leads to one destination. Their deliveries share one peer message. */
 final class Route {
@@ -36,6 +37,7 @@ final class Route {
 
     private boolean flushRequested;
     private long flushRequestNanos;
+    private long sendNanos;
     private long roundTripMillis;
     private int probeCount;
     private long nextProbeMillis;
@@ -46,6 +48,7 @@ final class Route {
         this.destinationShard = destinationShard;
         this.host = host;
         this.delivery = delivery;
+        sendNanos = host.getTime().getMonotonicNanos() - TimeUnit.SECONDS.toNanos(1);
     }
 
     void addReady(PairSender sender) {
@@ -85,7 +88,7 @@ final class Route {
      * Sends the deliveries that are ready. Returns false if they wait for the connection or, having become ready after {@code
      * dueNanos}, for a frame to share.
      */
-    boolean tryFlush(long dueNanos) {
+    boolean tryFlush(long nowNanos, long dueNanos) {
         int targetId = findTarget();
         boolean remote = targetId != host.getNodeId() && targetId != NodeInfo.NO_NODE;
         if (remote && ((flushRequestNanos > dueNanos && !host.hasOpenFrame(targetId)) || host.isCongested(targetId))) {
@@ -101,6 +104,7 @@ final class Route {
         }
         flushRequested = false;
         if (commands.getLength() > 0) {
+            sendNanos = nowNanos;
             delivery.send(
                     targetId,
                     new PeerMessage.Deliveries(
@@ -196,7 +200,7 @@ final class Route {
         if (!flushRequested) {
             flushRequested = true;
             flushRequestNanos = host.getTime().getMonotonicNanos();
-            delivery.requestFlush(this);
+            delivery.requestFlush(this, flushRequestNanos - sendNanos);
         }
     }
 }

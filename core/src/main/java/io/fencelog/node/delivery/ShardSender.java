@@ -134,6 +134,7 @@ final class ShardSender {
         if (unconfirmedCounts.isEmpty()) {
             return;
         }
+        delivery.pacer.recordCommitLatency(replica.getCommitLatencyNanos());
         long[] counts = unconfirmedCounts.toLongArray();
         unconfirmedCounts.clear();
         replica.getConfirmation().confirmResults(isConfirmed -> {

@@ -70,7 +70,7 @@ public final class ProposalQueue implements ApplyListener {
 
     private long queuedBytes;
     private long lastCommandNanos;
-    private long busyNanos;
+    private long commitLatencyNanos;
     private long nextProposalMillis = Long.MIN_VALUE;
     private long clockRetryMillis = Long.MIN_VALUE;
 
@@ -187,6 +187,11 @@ public final class ProposalQueue implements ApplyListener {
         return messageEntryRequested;
     }
 
+    /** Returns how long the oldest command of the last applied entry with commands took since its arrival. */
+    public long getCommitLatencyNanos() {
+        return commitLatencyNanos;
+    }
+
     public long getUnappliedMessageBytes() {
         return messageCommands.getLength() + proposedMessageBytes;
     }
@@ -268,10 +273,9 @@ public final class ProposalQueue implements ApplyListener {
         if (replies.isEmpty()) {
             return;
         }
-        long commitLatencyNanos =
+        commitLatencyNanos =
                 context.time().getMonotonicNanos() - proposed.element().arrivalNanos();
         context.metrics().recordCommitLatency(commitLatencyNanos);
-        busyNanos = Math.min(MAX_BUSY_NANOS, 2 * commitLatencyNanos);
         int resultIndex = 0;
         for (Reply reply : replies) {
             Proposal proposal = proposed.remove();
@@ -325,6 +329,7 @@ public final class ProposalQueue implements ApplyListener {
      * A wait shorter than {@code retryNanos} could not end in time, and does not begin.
      */
     public boolean shouldMessagesWait(long retryNanos) {
+        long busyNanos = Math.min(MAX_BUSY_NANOS, 2 * commitLatencyNanos);
         return messageCommands.getLength() > 0
                 && messageCommands.getLength() <= MAX_WAITING_MESSAGE_BYTES
                 && busyNanos >= retryNanos
