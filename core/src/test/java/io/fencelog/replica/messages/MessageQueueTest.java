@@ -115,9 +115,13 @@ class MessageQueueTest {
         long timestampMillis = random.nextLong();
         long hash = checked.queue()
                 .addHashed(key, key.length, payload, payload.length, random.nextLong(), timestampMillis, new CRC32C());
-        ByteBuffer record = LittleEndian.wrap(new byte[RecordBatch.RECORD_HEADER_BYTES + key.length + payload.length]);
-        record.putShort((short) key.length).putInt(payload.length).put(key).put(payload);
-        checked.messages().add(new ExpectedMessage(record.array(), hash, timestampMillis));
+        byte[] record = new byte[RecordBatch.RECORD_HEADER_BYTES + key.length + payload.length];
+        LittleEndian.wrap(record)
+                .putShort((short) key.length)
+                .putInt(payload.length)
+                .put(key)
+                .put(payload);
+        checked.messages().add(new ExpectedMessage(record, hash, timestampMillis));
     }
 
     /** Compares a random batch, and the totals. */
