@@ -58,7 +58,8 @@ public final class Accounts {
     }
 
     static boolean hasKey(RecordView record, long account) {
-        return Arrays.equals(record.copyKey(), getKey(account));
+        checkAccount("account", account);
+        return parseKey(record.getArray(), record.getKeyIndex(), record.getKeyLength()) == account;
     }
 
     /** Writes {@link #getKey} to the start of {@code key} without allocation, and returns its length. */
@@ -75,6 +76,9 @@ public final class Accounts {
 
     /** Throws {@link IllegalArgumentException} if {@code key} reads as an account's number, but is not its {@link #getKey}. */
     static void checkSpelling(byte[] key) {
+        if (parseKey(key, 0, key.length) >= 0) {
+            return;
+        }
         String text = new String(key, StandardCharsets.UTF_8);
         long account;
         try {
@@ -82,7 +86,7 @@ public final class Accounts {
         } catch (NumberFormatException notAnAccount) {
             return;
         }
-        if (account >= 0 && !Arrays.equals(key, getKey(account))) {
+        if (account >= 0) {
             throw new IllegalArgumentException("key=\"%s\" is not the record key of account=%d; expected key=%d"
                     .formatted(text, account, account));
         }
@@ -90,6 +94,22 @@ public final class Accounts {
 
     static void checkAccount(String field, long account) {
         Limits.checkRange(field, account, 0, Long.MAX_VALUE);
+    }
+
+    /** Returns the account whose {@link #getKey} is the given range, or a negative number. 19 digits overflow only into the sign. */
+    private static long parseKey(byte[] array, int startIndex, int length) {
+        if (length == 0 || length > MAX_DIGITS || (length > 1 && array[startIndex] == '0')) {
+            return -1;
+        }
+        long account = 0;
+        for (int index = startIndex; index < startIndex + length; index++) {
+            int digit = array[index] - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            account = account * 10 + digit;
+        }
+        return account;
     }
 
     private static int computeChecksum(String digits) {
