@@ -63,6 +63,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Ledger and messages between shards
 
 - [Messages between shards](messages.md)
+- [A cheaper path for credits, and waits that follow the distance](credit-path.md)
 - [Bounding the messages of one entry](message-fan-out.md)
 - [Credits as messages, and an exact audit](ledger-credits.md)
 - [Posting cross-shard credits](ledger-relay.md)
@@ -93,6 +94,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [More threads for one node](threads.md)
 - [Periodic work on the event loop](loop-stalls.md)
 - [The cost of many shards](idle-shards.md)
+- [The state of an idle shard](idle-state.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)
 - [Floods of lookups](lookup-floods.md)
