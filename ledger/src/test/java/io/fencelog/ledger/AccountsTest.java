@@ -9,7 +9,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class AccountsTest {
     @ParameterizedTest
-    @ValueSource(strings = {"0", "70", "9223372036854775807", "9223372036854775808", "18446744073709551623", "-7", "7a", ""})
+    @ValueSource(
+            strings = {"0", "70", "9223372036854775807", "9223372036854775808", "18446744073709551623", "-7", "7a", ""})
     void acceptsAnAccountsKeyAndAKeyThatIsNoAccount(String key) {
         assertThatCode(() -> Accounts.checkSpelling(key.getBytes(StandardCharsets.UTF_8)))
                 .doesNotThrowAnyException();

@@ -155,13 +155,15 @@ final class ShardSender {
     private void logAcknowledgements() {
         List<MessageReceipt> receipts = new ArrayList<>();
         // Without a sender, a pair is acknowledged, and only a loss of history changes that.
-        boolean mayHaveLostHistory = host.getMetadata().getGeneration() > 0;
-        for (int destination : outbox.listDestinations()) {
+        int[] destinations = host.getMetadata().getGeneration() > 0
+                ? outbox.listDestinations()
+                : senders.keySet().stream().mapToInt(Integer::intValue).sorted().toArray();
+        for (int destination : destinations) {
             PairSender sender = senders.get(destination);
             MessageReceipt receipt = sender == null ? null : sender.takeReceipt();
             if (receipt != null) {
                 receipts.add(receipt);
-            } else if (sender == null ? mayHaveLostHistory : !(sender.active || sender.ready)) {
+            } else if (sender == null || !(sender.active || sender.ready)) {
                 reviewIdlePair(destination);
             }
         }
