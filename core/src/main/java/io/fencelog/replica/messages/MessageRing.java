@@ -30,7 +30,7 @@ final class MessageRing {
 
     private int usedBytes;
 
-    /** Returns the array, which {@link #addRow} and {@link #trimCapacity} may replace. */
+    /** Returns the array, which each change of the capacity replaces. */
     byte[] getArray() {
         return bytes;
     }
@@ -74,6 +74,12 @@ final class MessageRing {
             replaceArray(NO_BYTES, 0);
         } else if (bytes.length > Math.max(retainedBytes, 4L * usedBytes)) {
             moveRows(2 * usedBytes);
+        }
+    }
+
+    void releaseSpareBytes() {
+        if (bytes.length > usedBytes) {
+            moveRows(usedBytes);
         }
     }
 

@@ -193,10 +193,16 @@ public final class Outbox {
     }
 
     /** Ends an entry whose messages have {@code sentBytes}, and returns it with the messages that it spills after its results. */
-    public AppliedEntry spillInto(AppliedEntry entry, long timestampMillis, long sentBytes) {
-        if (spillCandidates.isEmpty()) {
-            return entry;
+    public AppliedEntry finishEntry(AppliedEntry entry, long timestampMillis, long sentBytes) {
+        AppliedEntry finished = spillCandidates.isEmpty() ? entry : spillInto(entry, timestampMillis, sentBytes);
+        if (sentBytes > maxBacklogBytes) {
+            // Every shard of a node may have such a burst at once, in queues that are too small to spill.
+            ring.releaseSpareBytes();
         }
+        return finished;
+    }
+
+    private AppliedEntry spillInto(AppliedEntry entry, long timestampMillis, long sentBytes) {
         boolean isSteady = formatVersion >= ReplicatedFormat.V5
                 && sentBytes <= (long) entry.recordCount() * MAX_STEADY_BYTES_PER_RECORD;
         long backlogLimit =

@@ -134,7 +134,7 @@ final class RecordApplier implements StateSection {
                 results.copyWithSuffix(view.getLinks().getArray(), linksLength),
                 sequenceRows.takeRows());
         results.clear();
-        return messages.getOutbox().spillInto(applied, position.getTimestampMillis(), lastSentBytes);
+        return messages.getOutbox().finishEntry(applied, position.getTimestampMillis(), lastSentBytes);
     }
 
     void applyMessageCommand(CommandCursor command) {
