@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,8 +27,8 @@ class KeyFilterScenarioTest extends KeyScenario {
             ALL_NODE_IDS.forEach(this::saveSnapshot);
             crashNodes(ALL_NODE_IDS);
             startNodes(ALL_NODE_IDS);
-            // A key that is sent during the election may be retried, and would then be answered as a duplicate.
-            commitPayments(1);
+            // A client that reconnects sends its first call through several nodes, so that a new key may get DUPLICATE.
+            callWithRetries(new Request.Describe(), SHARD);
             commitRounds(1);
         }
     }
