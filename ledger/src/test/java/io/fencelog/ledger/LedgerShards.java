@@ -8,6 +8,7 @@ import io.fencelog.api.StateMachine;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -157,11 +158,6 @@ final class LedgerShards {
             LedgerShards ledger, Message record, long offset, byte[] recordKey, String idempotencyKey)
             implements RecordView {
         @Override
-        public byte[] copyKey() {
-            return recordKey;
-        }
-
-        @Override
         public int encodeIdempotencyKey(byte[] output, int startIndex) {
             OperationLayout.wrap(output).put(startIndex, idempotencyKey.getBytes(StandardCharsets.US_ASCII));
             return idempotencyKey.length();
@@ -222,7 +218,10 @@ final class LedgerShards {
 
         @Override
         public byte[] getArray() {
-            return record.payload();
+            return ByteBuffer.allocate(recordKey.length + getPayloadLength())
+                    .put(recordKey)
+                    .put(record.payload())
+                    .array();
         }
 
         @Override
@@ -232,12 +231,12 @@ final class LedgerShards {
 
         @Override
         public int getKeyLength() {
-            return 0;
+            return recordKey.length;
         }
 
         @Override
         public int getPayloadIndex() {
-            return 0;
+            return recordKey.length;
         }
 
         @Override
