@@ -9,6 +9,7 @@ import java.util.random.RandomGenerator;
 /**
  * The sizes and speeds of one simulation.
  *
+ * @param zoneCount the nodes are in {@code zone-1}, {@code zone-2} and so on in turn; 0 for no zones
  * @param networkMicros the mean one-way latency
  * @param diskMicros the mean duration of a storage task
  * @param diskOutlierShare the share of storage tasks that take tens of milliseconds instead
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
  */
 record Profile(
         int nodeCount,
+        int zoneCount,
         int replicaCount,
         int shardCount,
         Tuning tuning,
@@ -51,6 +53,7 @@ record Profile(
                 drawSize(random, 1024, 1 << 20));
         return new Profile(
                 nodeCount,
+                0,
                 replicaCount,
                 drawSize(random, 1, 5),
                 tuning,
@@ -75,7 +78,7 @@ record Profile(
                 256 << 10,
                 drawSize(random, 2048, 32 << 10),
                 drawSize(random, 32 << 10, 256 << 10));
-        return new Profile(5, 5, 2, tuning, SMALL_FILES, 32 << 10, 200, 500, 0, 1, 100, 20, false);
+        return new Profile(5, 0, 5, 2, tuning, SMALL_FILES, 32 << 10, 200, 500, 0, 1, 100, 20, false);
     }
 
     /** Returns five nodes with five replicas per shard, small files and a small log cache. */
@@ -93,17 +96,25 @@ record Profile(
                 16 << 10,
                 1024,
                 (32L << 10) * shardCount);
-        return new Profile(5, 5, shardCount, tuning, SMALL_FILES, 8192, 200, 500, 0, 2, 20, 200, true);
+        return new Profile(5, 0, 5, shardCount, tuning, SMALL_FILES, 8192, 200, 500, 0, 2, 20, 200, true);
     }
 
     /** Returns five nodes with the production limits, which a backlog does not reach before flow control acts. */
     static Profile createForBacklogs(int shardCount) {
         StorageOptions files = StorageOptions.forHeap(64 << 20);
-        return new Profile(5, 5, shardCount, DEFAULT_TUNING, files, 16 << 20, 200, 500, 0, 2, 20, 200, false);
+        return new Profile(5, 0, 5, shardCount, DEFAULT_TUNING, files, 16 << 20, 200, 500, 0, 2, 20, 200, false);
     }
 
     Profile withNodes(int nodeCount, int replicaCount) {
         return copy(nodeCount, replicaCount, tuning, storageOptions);
+    }
+
+    Profile withZones(int zoneCount) {
+        return copy(nodeCount, zoneCount, replicaCount, tuning, storageOptions);
+    }
+
+    String getZone(int nodeId) {
+        return zoneCount == 0 ? "" : "zone-" + ((nodeId - 1) % zoneCount + 1);
     }
 
     Profile withStorageOptions(StorageOptions options) {
@@ -167,8 +178,13 @@ record Profile(
     }
 
     private Profile copy(int nodeCount, int replicaCount, Tuning tuning, StorageOptions storageOptions) {
+        return copy(nodeCount, zoneCount, replicaCount, tuning, storageOptions);
+    }
+
+    private Profile copy(int nodeCount, int zoneCount, int replicaCount, Tuning tuning, StorageOptions storageOptions) {
         return new Profile(
                 nodeCount,
+                zoneCount,
                 replicaCount,
                 shardCount,
                 tuning,

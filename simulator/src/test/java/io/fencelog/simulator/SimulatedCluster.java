@@ -77,7 +77,11 @@ final class SimulatedCluster {
     }
 
     static NodeInfo createNodeInfo(int nodeId) {
-        return new NodeInfo(nodeId, "host-" + nodeId, 7410, 7411, 7412, "", false);
+        return createNodeInfo(nodeId, "");
+    }
+
+    static NodeInfo createNodeInfo(int nodeId, String zone) {
+        return new NodeInfo(nodeId, "host-" + nodeId, 7410, 7411, 7412, zone, false);
     }
 
     /** Adds a stopped machine with an empty disk. */
@@ -129,7 +133,7 @@ final class SimulatedCluster {
                 initialMetadata.shardCount(),
                 initialMetadata.replicaCount(),
                 initialMetadata.stateMachine(),
-                getNodes().stream().map(node -> createNodeInfo(node.id)).toList(),
+                getNodes().stream().map(node -> createNodeInfo(node.id, context.profile().getZone(node.id))).toList(),
                 Collections.emptySortedMap(),
                 Collections.emptySortedMap());
     }
@@ -183,7 +187,7 @@ final class SimulatedCluster {
 
     private static ClusterMetadata createInitialMetadata(Profile profile) {
         List<NodeInfo> nodeInfos = IntStream.rangeClosed(1, profile.nodeCount())
-                .mapToObj(SimulatedCluster::createNodeInfo)
+                .mapToObj(nodeId -> createNodeInfo(nodeId, profile.getZone(nodeId)))
                 .toList();
         ClusterMetadata placed =
                 Placement.createInitial(CLUSTER_ID, profile.shardCount(), profile.replicaCount(), "ledger", nodeInfos);
