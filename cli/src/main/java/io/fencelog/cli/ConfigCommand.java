@@ -7,7 +7,6 @@ import io.fencelog.protocol.Setting;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,14 +25,15 @@ final class ConfigCommand {
             @Parameters(paramLabel = "KEY", arity = "0..1") @Nullable String key)
             throws IOException {
         if (key != null) {
-            UsageException.checkArguments(() -> Setting.fromKey(key));
+            checkKey(key);
         }
-        List<Setting> settings = key == null ? List.of(Setting.values()) : List.of(Setting.fromKey(key));
         try (FencelogTransport transport = cluster.connectTransport()) {
             ClusterMetadata metadata =
                     new ClusterAdmin(transport).readMetadata().join();
-            Map<String, Long> values = new TreeMap<>();
-            settings.forEach(setting -> values.put(setting.getKey(), metadata.getSetting(setting)));
+            Map<String, Object> values = metadata.listSettings();
+            if (key != null) {
+                values.keySet().retainAll(List.of(key));
+            }
             output.printResult(
                     values,
                     values.entrySet().stream()
@@ -47,12 +47,36 @@ final class ConfigCommand {
             @Mixin ClusterOptions cluster,
             @Mixin Output output,
             @Parameters(index = "0", paramLabel = "KEY") String key,
-            @Parameters(index = "1", paramLabel = "VALUE") Long value)
+            @Parameters(
+                            index = "1",
+                            paramLabel = "VALUE",
+                            description = "A number, or for preferredLeaderZone a zone; '' prefers none.")
+                    String text)
             throws IOException {
-        UsageException.checkArguments(() -> Setting.fromKey(key));
+        checkKey(key);
+        Object value = key.equals(ClusterMetadata.PREFERRED_LEADER_ZONE_KEY) ? text : parseNumber(key, text);
         try (FencelogTransport transport = cluster.connectTransport()) {
-            new ClusterAdmin(transport).setSetting(key, value).join();
+            ClusterAdmin admin = new ClusterAdmin(transport);
+            (value instanceof Long number ? admin.setSetting(key, number) : admin.setPreferredLeaderZone(text)).join();
             output.printResult(Map.of(key, value), key + "=" + value);
+        }
+    }
+
+    private static long parseNumber(String key, String text) {
+        try {
+            return Long.parseLong(text);
+        } catch (NumberFormatException e) {
+            throw new UsageException("%s=\"%.64s\" is not an integer".formatted(key, text));
+        }
+    }
+
+    private static void checkKey(String key) {
+        if (!key.equals(ClusterMetadata.PREFERRED_LEADER_ZONE_KEY)) {
+            try {
+                Setting.fromKey(key);
+            } catch (IllegalArgumentException e) {
+                throw new UsageException(e.getMessage() + " or " + ClusterMetadata.PREFERRED_LEADER_ZONE_KEY);
+            }
         }
     }
 }

@@ -67,6 +67,8 @@ class CommandLineIT {
             2; fencelog append key value --client-id a:b; U+003A
             2; fencelog config get retention; retentionBytes
             2; fencelog config set retention 1; retentionBytes
+            2; fencelog config set preferredZone a; preferredLeaderZone
+            2; fencelog config set retentionBytes 1g; not an integer
             1; fencelog consumer delete reporting --yes; consumer=reporting has no checkpoint
             1; fencelog check missing; no such file: missing
             1; fencelog read --shard 1; --shard=1

@@ -2,7 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
-import io.fencelog.node.balance.BacklogBalancer;
+import io.fencelog.node.balance.CatchUpPacer;
 import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.call.CallHandler;
 import io.fencelog.node.call.CallRouter;
@@ -58,7 +58,6 @@ import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.RaftContext;
@@ -125,7 +124,7 @@ public final class Node {
     private final GrowthChecks growthChecks;
     private final MessageDelivery delivery;
     private final LeaderPolicy leaderPolicy;
-    private final BacklogBalancer backlogBalancer;
+    private final CatchUpPacer catchUpPacer;
     private final HealthMonitor health;
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
@@ -187,7 +186,6 @@ public final class Node {
         heartbeatInterval = new Interval(tuning.heartbeatMillis());
         directory = new LeaderDirectory(context);
         forwarder = new Forwarder(context, peers, directory);
-        leaderPolicy = new LeaderPolicy(context, peers, health);
         router = new CallRouter(context, directory, forwarder, health);
         shardCalls = new ShardCalls(context, router, forwarder);
         generations = new GenerationStarter(
@@ -205,7 +203,8 @@ public final class Node {
                 seedMetadata.shardCount(),
                 admission::getMemoryUsage,
                 environment.storage()::getWalBacklogBytes);
-        backlogBalancer = new BacklogBalancer(context, callScheduler, peers, loop);
+        leaderPolicy = new LeaderPolicy(context, peers, health, callScheduler, loop);
+        catchUpPacer = new CatchUpPacer(context, peers, environment.processNodeCount());
         callHandler = new CallHandler(
                 context, callScheduler, router, shardCalls, environment.archive(), generations::forceRecovery);
         growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
@@ -387,16 +386,13 @@ public final class Node {
             broadcast(new Message.Readiness(health.getHealth() == Health.NORMAL));
         }
         long nowMillis = clock.getNowMillis();
-        replicaContext
-                .scheduler()
-                .setTransferLimit(metadataStore.getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND));
+        catchUpPacer.tick(heartbeats.getPeerIds());
         ticker.tick(nowMillis, heartbeats.getPeerIds(), this::tickReplica);
         callScheduler.tick(getQueueDelayMicros(), 1000 * environment.storage().getLagMillis());
         router.tick();
         shardCalls.tick();
         delivery.tick();
-        leaderPolicy.tick();
-        backlogBalancer.tick(health.getHealth(), heartbeats.getPeerIds());
+        leaderPolicy.tick(heartbeats.getPeerIds());
         if (placementInterval.tryRestart(nowMillis)) {
             generations.tick();
             reconciler.reconcile();
@@ -410,7 +406,7 @@ public final class Node {
         if (heartbeatInterval.tryRestart(nowMillis)) {
             stateLimit.update(heartbeats.getPeerIds());
             diskLimit.update(heartbeats.getPeerIds());
-            heartbeats.send(health.getHealth(), backlogBalancer.getReport(), callHandler.getWaitingPeers());
+            heartbeats.send(health.getHealth(), leaderPolicy.getLoadReport(), callHandler.getWaitingPeers());
         }
         if (maintenanceInterval.tryRestart(nowMillis)) {
             maintenance.run();

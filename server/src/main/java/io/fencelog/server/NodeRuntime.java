@@ -74,6 +74,7 @@ final class NodeRuntime implements NodeService {
     private final NodeConfig nodeConfig;
     private final @Nullable TlsContexts tls;
     private final Tuning tuning;
+    private final int processNodeCount;
     private final NodeLoop loop;
     private final NodeDriver driver;
     private final @Nullable ApplyPool applyPool;
@@ -103,6 +104,7 @@ final class NodeRuntime implements NodeService {
         status = new StatusPublisher(nodeConfig.id(), config.createSeedMetadata(), TimeSource.SYSTEM);
         driver = new NodeDriver(loop, tuning, status);
         this.applyPool = applyPool;
+        processNodeCount = options.processNodeCount();
         sockets = new Sockets(loop, config.clusterId(), nodeConfig.id(), tls);
         long peerBufferBytes =
                 Math.max(MIN_PEER_BUFFER_BYTES, Math.min(MAX_PEER_BUFFER_BYTES, options.heapBytes() / 32));
@@ -150,6 +152,7 @@ final class NodeRuntime implements NodeService {
                 storage,
                 applyPool,
                 recoveryThreadCount,
+                processNodeCount,
                 peers,
                 admission,
                 TimeSource.SYSTEM,

@@ -10,6 +10,7 @@ import java.util.function.Predicate;
  *
  * @param heapBytes the memory budget from which buffers and caches are sized
  * @param processorCount the processors from which thread pools are sized
+ * @param processNodeCount how many nodes of one machine this process runs
  * @param fatalErrorHandler called from any thread when the node can no longer be trusted; it must stop the node
  * @param replyFilter called on the event loop; a reply to a socket client that it does not accept is dropped
  * @param stores opens the configuration's archives
@@ -17,6 +18,7 @@ import java.util.function.Predicate;
 public record ServerOptions(
         long heapBytes,
         int processorCount,
+        int processNodeCount,
         Consumer<Throwable> fatalErrorHandler,
         Predicate<Reply> replyFilter,
         StoreOpener stores) {
@@ -25,6 +27,7 @@ public record ServerOptions(
         this(
                 heapBytes,
                 Runtime.getRuntime().availableProcessors(),
+                1,
                 fatalErrorHandler,
                 replyFilter,
                 StoreOpener.DIRECTORIES);

@@ -83,7 +83,9 @@ public final class ServerProcess {
         Runtime runtime = Runtime.getRuntime();
         ServerOptions options = new ServerOptions(
                 runtime.maxMemory() / nodes.size(),
-                Math.max(1, runtime.availableProcessors() / nodes.size()),
+                // Rounded down, three nodes on eight processors would have no apply thread.
+                (runtime.availableProcessors() + nodes.size() - 1) / nodes.size(),
+                nodes.size(),
                 ServerProcess::haltProcess,
                 reply -> true,
                 stores);

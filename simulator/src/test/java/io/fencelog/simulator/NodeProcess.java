@@ -82,6 +82,7 @@ final class NodeProcess {
                 storage,
                 hasApplyWorkers(machine.id) ? createApplyWorkers() : null,
                 /* loaderThreadCount= */ 8,
+                /* processNodeCount= */ 1,
                 sockets,
                 admission,
                 machine.clock,

@@ -53,10 +53,15 @@ final class OpenLoopLoad {
 
     /** Runs the simulation, and returns the 99th percentile of the waits that end within {@code durationMillis}. */
     long measureP99Millis(long durationMillis) {
+        return measureWaitMillis(99, durationMillis);
+    }
+
+    /** As {@link #measureP99Millis}, for any {@code percentile}; 100 is the longest wait. */
+    long measureWaitMillis(int percentile, long durationMillis) {
         waitsMillis.clear();
         context.events().runFor(durationMillis);
         Collections.sort(waitsMillis);
-        return waitsMillis.get(waitsMillis.size() * 99 / 100);
+        return waitsMillis.get(Math.min(waitsMillis.size() * percentile / 100, waitsMillis.size() - 1));
     }
 
     private void sendDeposits() {

@@ -64,6 +64,10 @@ final class Operator {
         sendChange(new MetadataChange.SetSetting(cluster.getMetadata().version(), setting.getKey(), value));
     }
 
+    void setPreferredLeaderZone(String zone) {
+        sendChange(new MetadataChange.PreferLeaderZone(cluster.getMetadata().version(), zone));
+    }
+
     void replaceNode(int nodeId) {
         sendChange(new MetadataChange.ReplaceNode(cluster.getMetadata().version(), nodeId, startNewNode()));
     }
@@ -99,7 +103,7 @@ final class Operator {
         addedNodeCount++;
         SimulatedNode node = cluster.addNode();
         node.start();
-        return SimulatedCluster.createNodeInfo(node.id);
+        return SimulatedCluster.createNodeInfo(node.id, context.profile().getZone(node.id));
     }
 
     private void sendChange(MetadataChange change) {

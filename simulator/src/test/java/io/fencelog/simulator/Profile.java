@@ -145,6 +145,18 @@ record Profile(
         return copy(nodeCount, replicaCount, changed, storageOptions);
     }
 
+    Profile withWarmUpMillis(int warmUpMillis) {
+        Tuning changed = createTuning(
+                warmUpMillis,
+                tuning.proposalIntervalMillis(),
+                tuning.maxUncommittedBytes(),
+                tuning.maxWaitingCalls(),
+                tuning.maxInFlightBytes(),
+                tuning.chunkBytes(),
+                tuning.logCacheBytes());
+        return copy(nodeCount, replicaCount, changed, storageOptions);
+    }
+
     Profile withTimeouts(int failureTimeoutMillis, int quorumTimeoutMillis) {
         Tuning changed = new Tuning(
                 tuning.heartbeatMillis(),

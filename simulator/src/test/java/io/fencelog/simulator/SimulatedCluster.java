@@ -133,7 +133,9 @@ final class SimulatedCluster {
                 initialMetadata.shardCount(),
                 initialMetadata.replicaCount(),
                 initialMetadata.stateMachine(),
-                getNodes().stream().map(node -> createNodeInfo(node.id, context.profile().getZone(node.id))).toList(),
+                getNodes().stream()
+                        .map(node -> createNodeInfo(node.id, context.profile().getZone(node.id)))
+                        .toList(),
                 Collections.emptySortedMap(),
                 Collections.emptySortedMap());
     }

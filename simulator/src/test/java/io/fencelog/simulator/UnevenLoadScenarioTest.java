@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Routing;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Slow machines and busy shards under a steady load. Each node leads four shards, and answers 500 calls per second. */
-class UnevenLoadScenarioTest extends Scenario {
+class UnevenLoadScenarioTest extends LoadScenario {
     private static final int SHARD_COUNT = 20;
     private static final int REPLY_MICROS = 2000;
     private static final int STEP_MICROS = 5;
@@ -25,18 +22,7 @@ class UnevenLoadScenarioTest extends Scenario {
     /** Uses half of every processor. */
     private static final int SHARD_RATE = 60;
 
-    private OpenLoopLoad load;
-    private BacklogChecker checker;
     private long initialTransferCount;
-
-    @AfterEach
-    void stopLoad() {
-        checker.stop();
-        load.stop();
-        cluster.replyMicros = 0;
-        cluster.stepMicros = 0;
-        simulation.pollUntil("payments-settle", load::isSettled);
-    }
 
     @ParameterizedTest
     @EnumSource(Routing.class)
@@ -181,26 +167,5 @@ class UnevenLoadScenarioTest extends Scenario {
         initialTransferCount = countTransfers();
         setAllRates(shardRate);
         events.runFor(1000);
-    }
-
-    private void setAllRates(int shardRate) {
-        IntStream.range(0, SHARD_COUNT).forEach(shard -> load.setRate(shard, shardRate));
-    }
-
-    private void checkNoLeaderMoves(long durationMillis) {
-        long transferCount = countTransfers();
-        events.runFor(durationMillis);
-        assertThat(countTransfers()).isEqualTo(transferCount);
-    }
-
-    private long countTransfers() {
-        return getCount(ReplicaMetrics.Event.ELECTIONS) + getCount(ReplicaMetrics.Event.LEADER_TRANSFERS);
-    }
-
-    private List<Integer> getLedShards(int nodeId) {
-        return IntStream.range(0, SHARD_COUNT)
-                .filter(shard -> cluster.findLeader(shard).orElse(null) == cluster.getNode(nodeId))
-                .boxed()
-                .toList();
     }
 }

@@ -112,6 +112,11 @@ public final class ClusterAdmin {
         return applyChange(version -> new MetadataChange.SetSetting(version, key, value));
     }
 
+    /** Sets {@code preferredLeaderZone}, which moves leaders and some replicas to {@code zone}. An empty one ends the preference. */
+    public CompletableFuture<Long> setPreferredLeaderZone(String zone) {
+        return applyChange(version -> new MetadataChange.PreferLeaderZone(version, zone));
+    }
+
     /**
      * Raises the cluster version, unless the metadata has changed since {@code expectedVersion}. A node whose release lacks
      * {@code clusterVersion} then stops, so first check the status of every node in that metadata.

@@ -1,6 +1,11 @@
 package io.fencelog.node.balance;
 
 import io.fencelog.protocol.LoadReport;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
 
 /**
  * How long the appends to the shards of one leader take. See journal/leaders-follow-backlog.md for the thresholds.
@@ -19,14 +24,63 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
     /** Much of a backlog waits in the sockets and the clients, where the node cannot measure it. */
     private static final double NOTICEABLE_MILLIS = 15;
 
+    /** One tick. */
+    private static final double SATURATED_LOOP_MILLIS = 5;
+
+    /** The timer alone can make a tick this late. */
+    private static final double IDLE_LOOP_MILLIS = 0.5;
+
     static AppendDelay of(LoadReport report) {
         return new AppendDelay(
                 report.queueWaitMicros() / 1e3, report.serviceDelayMicros() / 1e3, report.loopDelayMicros() / 1e3);
     }
 
+    static AppendDelay computeMean(List<AppendDelay> delays) {
+        return new AppendDelay(
+                delays.stream().collect(Collectors.averagingDouble(AppendDelay::queueMillis)),
+                delays.stream().collect(Collectors.averagingDouble(AppendDelay::serviceMillis)),
+                delays.stream().collect(Collectors.averagingDouble(AppendDelay::loopMillis)));
+    }
+
+    /** Returns the median delay of the nodes that lead more than {@code minRate}, if there is one. */
+    static Optional<AppendDelay> findMedian(Collection<LoadReport> reports, double minRate) {
+        List<AppendDelay> delays = reports.stream()
+                .filter(report -> report.getTotalRate() > minRate)
+                .map(AppendDelay::of)
+                .sorted(Comparator.comparingDouble(AppendDelay::serviceMillis))
+                .toList();
+        return delays.stream().skip(delays.size() / 2).findFirst();
+    }
+
+    /** Returns a step of an exponential moving average, in which {@code sample} has {@code weight}. */
+    AppendDelay moveToward(AppendDelay sample, double weight) {
+        return new AppendDelay(
+                queueMillis + weight * (sample.queueMillis - queueMillis),
+                serviceMillis + weight * (sample.serviceMillis - serviceMillis),
+                loopMillis + weight * (sample.loopMillis - loopMillis));
+    }
+
+    double getTotalMillis() {
+        return queueMillis + serviceMillis;
+    }
+
+    /** Returns the part of the service time that exceeds {@code millis}. */
+    AppendDelay reduceService(double millis) {
+        return new AppendDelay(queueMillis, Math.max(0, serviceMillis - millis), loopMillis);
+    }
+
     /** Returns whether the delay is long enough to look for a faster leader. */
     boolean isNoticeable() {
-        return isBacklogged() || queueMillis + serviceMillis >= NOTICEABLE_MILLIS;
+        return isBacklogged() || getTotalMillis() >= NOTICEABLE_MILLIS;
+    }
+
+    boolean isNoticeablyLongerThan(AppendDelay other) {
+        return isNoticeable() && getTotalMillis() > other.getTotalMillis();
+    }
+
+    /** Returns whether the leader's own loop explains a backlog. Waiting for a follower that catches up does not. */
+    boolean isSaturated() {
+        return isBacklogged() && loopMillis >= SATURATED_LOOP_MILLIS;
     }
 
     boolean isBacklogged() {
@@ -48,11 +102,20 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
         return loopMillis > (isContinuing ? 1.5 * other.loopMillis + 1 : 2 * other.loopMillis + 2);
     }
 
-    /** The gap to {@link #isMuchSlowerThan} keeps a shard from moving back and forth. */
-    boolean keepsUpWith(AppendDelay other) {
+    /**
+     * Returns whether this node would be as fast as {@code other} with {@code growthFactor} times its load. The gap to
+     * {@link #isMuchSlowerThan} keeps a shard from moving back and forth.
+     */
+    boolean keepsUpWith(AppendDelay other, double growthFactor) {
+        double nextLoopMillis = loopMillis + (growthFactor - 1) * Math.max(0, loopMillis - IDLE_LOOP_MILLIS);
         return hasShortQueue()
                 && serviceMillis <= 1.1 * other.serviceMillis + 1
-                && loopMillis <= 1.1 * other.loopMillis + 0.25;
+                && nextLoopMillis <= 1.05 * other.loopMillis + 0.2;
+    }
+
+    /** Returns whether the delay is far from {@linkplain #isNoticeable noticeable}. */
+    boolean isNegligible() {
+        return 3 * getTotalMillis() < NOTICEABLE_MILLIS;
     }
 
     private boolean hasShortQueue() {

@@ -5,8 +5,11 @@ import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.LoadReport;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.function.IntPredicate;
 
 /**
  * Decides which shards this node accepts after it has given up leaders. A node that is slow only while it leads would
@@ -17,17 +20,19 @@ final class Headroom {
     private static final long RECURRENCE_WINDOW_MILLIS = 30_000;
     private static final long MAX_BACKOFF_MILLIS = 256_000;
 
-    /** How long the node must keep up with its peers, with its current shards, before it requests another. */
-    private static final long SHORT_MEASUREMENT_MILLIS = 1000;
+    /** For how many periods the node must keep up with its peers, with its current shards, before it requests another. */
+    private static final int SHORT_MEASUREMENT_PERIODS = 10;
 
     /** The same for a shard that takes it beyond half of {@link #capacityRate}, which needs a node that has recovered. */
-    private static final long LONG_MEASUREMENT_MILLIS = 3000;
+    private static final int LONG_MEASUREMENT_PERIODS = DelayHistory.MAX_PERIOD_COUNT;
 
     private final int localNodeId;
     private final int warmUpMillis;
     private final MetadataStore metadataStore;
     private final LoopClock clock;
     private final LoadMeter meter;
+    private final LeaderOrder order;
+    private final DelayHistory history = new DelayHistory();
 
     private Health health = Health.STARTING;
     private boolean hasLostLeaders;
@@ -37,17 +42,18 @@ final class Headroom {
     /** The rate that the node reached during its backlog, or infinity once all of its shards may return. */
     private double capacityRate = Double.POSITIVE_INFINITY;
 
-    private long measurementStartMillis;
+    private long measuredGainMillis;
     private int requestedShard = LoadReport.NO_SHARD;
 
-    private record Candidate(int shard, long rate, long leaderRate, boolean isPreferred) {}
+    private record Candidate(int shard, long rate, long leaderRate, boolean isPreferred, boolean entersZone) {}
 
-    Headroom(NodeContext context, LoadMeter meter) {
+    Headroom(NodeContext context, LoadMeter meter, LeaderOrder order) {
         localNodeId = context.nodeId();
         warmUpMillis = context.tuning().warmUpMillis();
         metadataStore = context.metadataStore();
         clock = context.clock();
         this.meter = meter;
+        this.order = order;
     }
 
     /** Returns the value for {@link LoadReport#requestedShard}. */
@@ -61,7 +67,7 @@ final class Headroom {
     /** Called at each tick. The backoff starts when the health is normal again. */
     void setHealth(Health nextHealth) {
         if (health == Health.NORMAL && !nextHealth.isReliable()) {
-            recordLoss(meter.hasLastingDelay());
+            recordLoss(meter.hasRecentDelay());
         }
         health = nextHealth;
         if (health != Health.NORMAL) {
@@ -76,14 +82,17 @@ final class Headroom {
     }
 
     /** Called at the end of each period, with the reports of the live peers. */
-    void update(List<LoadReport> peerReports) {
+    void update(SortedMap<Integer, LoadReport> peerReports, IntPredicate isNormalPeer) {
         long nowMillis = clock.getNowMillis();
         int previousShard = requestedShard;
         requestedShard = LoadReport.NO_SHARD;
-        if (Double.isInfinite(capacityRate) || nowMillis < backoffEndMillis) {
+        // The end of a peak also ends a longer backoff.
+        if (Double.isInfinite(capacityRate)
+                || nowMillis < backoffEndMillis - Math.max(0, backoffMillis - warmUpMillis)) {
+            history.clear();
             return;
         }
-        List<Candidate> candidates = findCandidates(peerReports);
+        List<Candidate> candidates = findCandidates(peerReports, isNormalPeer);
         double ownRate = meter.getTotalRate();
         List<Candidate> missing =
                 candidates.stream().filter(Candidate::isPreferred).toList();
@@ -91,30 +100,47 @@ final class Headroom {
                 || isFarBelowCapacity(
                         ownRate + missing.stream().mapToLong(Candidate::rate).sum())) {
             capacityRate = Double.POSITIVE_INFINITY;
-        } else if (!keepsUpWithPeers(peerReports)) {
-            measurementStartMillis = nowMillis;
-        } else if (previousShard != LoadReport.NO_SHARD) {
-            // The transfer may have begun, and a request for another shard would bring both at once.
-            measurementStartMillis = nowMillis;
-            if (candidates.stream().anyMatch(candidate -> candidate.shard() == previousShard)) {
-                requestedShard = previousShard;
-            }
-        } else {
-            requestedShard = candidates.stream()
-                    .filter(candidate -> hasRoomFor(candidate, ownRate))
-                    .min(Comparator.comparingLong(Candidate::rate))
-                    .map(Candidate::shard)
-                    .orElse(LoadReport.NO_SHARD);
+            backoffEndMillis = Math.min(backoffEndMillis, nowMillis);
         }
+        if (Double.isInfinite(capacityRate) || nowMillis < backoffEndMillis) {
+            history.clear();
+            return;
+        }
+        AppendDelay ownDelay = meter.getDelay(LoadMeter.PERIOD_COUNT);
+        AppendDelay peerDelay = AppendDelay.findMedian(peerReports.values(), 0).orElse(ownDelay);
+        boolean isDelayed = ownDelay.isNoticeable() && ownDelay.isMuchSlowerThan(peerDelay, false);
+        // After a request, the transfer may have begun, and a request for another shard would bring both at once.
+        if (previousShard != LoadReport.NO_SHARD || measuredGainMillis != meter.getLastGainMillis() || isDelayed) {
+            measuredGainMillis = meter.getLastGainMillis();
+            history.clear();
+        }
+        history.addPeriod(ownDelay, peerDelay);
+        requestedShard = candidates.stream()
+                .filter(candidate ->
+                        (candidate.shard() == previousShard && !isDelayed) || hasRoomFor(candidate, ownRate))
+                .min(Comparator.comparingLong(Candidate::rate))
+                .map(Candidate::shard)
+                .orElse(LoadReport.NO_SHARD);
     }
 
     private boolean hasRoomFor(Candidate candidate, double ownRate) {
-        long measuredMillis = clock.getNowMillis() - Math.max(measurementStartMillis, meter.getLastGainMillis());
-        if (isFarBelowCapacity(ownRate + candidate.rate())) {
-            return measuredMillis >= SHORT_MEASUREMENT_MILLIS;
+        double nextRate = ownRate + candidate.rate();
+        int periodCount = isFarBelowCapacity(nextRate) ? SHORT_MEASUREMENT_PERIODS : LONG_MEASUREMENT_PERIODS;
+        boolean keepsUp = history.keepsUpWithPeers(periodCount, ownRate > candidate.rate() ? nextRate / ownRate : 2);
+        if (candidate.entersZone()) {
+            // A node of the preferred zone leads more than its peers, and is slower for that.
+            return mayLeadInZone(nextRate) && (keepsUp || history.hasNegligibleDelay(periodCount));
         }
         // A return that leaves the rates of the two nodes no closer could only bring the backlog back.
-        return measuredMillis >= LONG_MEASUREMENT_MILLIS && ownRate + 1.5 * candidate.rate() <= candidate.leaderRate();
+        return (isFarBelowCapacity(nextRate) || ownRate + 1.5 * candidate.rate() <= candidate.leaderRate()) && keepsUp;
+    }
+
+    /**
+     * The backlog may have had a cause that has ended, such as cold code, and only a trial shows that. Once two trials have
+     * failed, the node stays below the rate of its backlog.
+     */
+    private boolean mayLeadInZone(double rate) {
+        return backoffMillis <= 5L * warmUpMillis || rate <= 0.75 * capacityRate;
     }
 
     /** A loss during the backoff is not caused by returning leaders, and does not lengthen it. */
@@ -137,31 +163,29 @@ final class Headroom {
         return 2 * rate <= capacityRate;
     }
 
-    /** Returns the shards that prefer this node, and those of backlogged peers of which it has a replica. */
-    private List<Candidate> findCandidates(List<LoadReport> peerReports) {
-        return peerReports.stream()
-                .flatMap(report -> {
-                    long leaderRate = report.getTotalRate();
-                    boolean isBacklogged = AppendDelay.of(report).isBacklogged();
-                    return report.rates().stream()
-                            .filter(rate -> getRank(rate.shard()) == 0 || (isBacklogged && getRank(rate.shard()) > 0))
-                            .map(rate -> new Candidate(
-                                    rate.shard(), rate.bytesPerSecond(), leaderRate, getRank(rate.shard()) == 0));
-                })
-                .toList();
+    /** Returns the shards that prefer this node or its zone, and those of backlogged peers of which it has a replica. */
+    private List<Candidate> findCandidates(SortedMap<Integer, LoadReport> peerReports, IntPredicate isNormalPeer) {
+        List<Candidate> candidates = new ArrayList<>();
+        peerReports.forEach((leaderId, report) -> {
+            long leaderRate = report.getTotalRate();
+            boolean isBacklogged = AppendDelay.of(report).isBacklogged();
+            boolean entersZone = order.entersPreferredZone(leaderId, localNodeId);
+            for (LoadReport.ShardRate rate : report.rates()) {
+                if (!metadataStore.getMetadata().getPlacement(rate.shard()).contains(localNodeId)) {
+                    continue;
+                }
+                boolean isPreferred = entersZone || isFirstChoice(order.getNodeIds(rate.shard()), isNormalPeer);
+                if (isPreferred || isBacklogged) {
+                    candidates.add(
+                            new Candidate(rate.shard(), rate.bytesPerSecond(), leaderRate, isPreferred, entersZone));
+                }
+            }
+        });
+        return candidates;
     }
 
-    private int getRank(int shard) {
-        return metadataStore.getMetadata().getPlacement(shard).indexOf(localNodeId);
-    }
-
-    private boolean keepsUpWithPeers(List<LoadReport> peerReports) {
-        AppendDelay ownDelay = meter.getDelay(LoadMeter.PERIOD_COUNT);
-        List<AppendDelay> peerDelays = peerReports.stream()
-                .filter(report -> report.getTotalRate() > 0)
-                .map(AppendDelay::of)
-                .sorted(Comparator.comparingDouble(AppendDelay::serviceMillis))
-                .toList();
-        return ownDelay.keepsUpWith(peerDelays.isEmpty() ? ownDelay : peerDelays.get(peerDelays.size() / 2));
+    /** Returns whether every node that precedes this one in {@code nodeIds} is unfit to lead. */
+    private boolean isFirstChoice(List<Integer> nodeIds, IntPredicate isNormalPeer) {
+        return nodeIds.stream().takeWhile(nodeId -> nodeId != localNodeId).noneMatch(isNormalPeer::test);
     }
 }

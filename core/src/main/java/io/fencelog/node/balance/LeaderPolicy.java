@@ -4,7 +4,9 @@ import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
 import io.fencelog.node.core.ReplicaSet;
+import io.fencelog.node.flow.CallScheduler;
 import io.fencelog.node.health.HealthMonitor;
+import io.fencelog.node.health.LoopMeter;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.LoadReport;
@@ -13,6 +15,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.Tuning;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 
@@ -27,9 +30,12 @@ public final class LeaderPolicy {
     private final LoopClock clock;
     private final PeerTable peers;
     private final HealthMonitor health;
+    private final LeaderOrder order;
+    private final BacklogBalancer backlogBalancer;
     private long stopMillis = Long.MAX_VALUE;
 
-    public LeaderPolicy(NodeContext context, PeerTable peers, HealthMonitor health) {
+    public LeaderPolicy(
+            NodeContext context, PeerTable peers, HealthMonitor health, CallScheduler scheduler, LoopMeter loop) {
         localNodeId = context.nodeId();
         tuning = context.tuning();
         metadataStore = context.metadataStore();
@@ -37,9 +43,16 @@ public final class LeaderPolicy {
         clock = context.clock();
         this.peers = peers;
         this.health = health;
+        order = new LeaderOrder(metadataStore::getMetadata);
+        backlogBalancer = new BacklogBalancer(context, scheduler, peers, loop, order);
     }
 
-    public void tick() {
+    /** Returns the part of this node's heartbeats that its peers' policies read. */
+    public LoadReport getLoadReport() {
+        return backlogBalancer.getReport();
+    }
+
+    public void tick(Collection<Integer> peerIds) {
         for (Replica replica : replicas.getAll()) {
             if (replica.isServing() && !replica.isHistoryComplete()) {
                 transferAway(replica, true);
@@ -60,13 +73,14 @@ public final class LeaderPolicy {
                 }
             }
         }
+        backlogBalancer.tick(health.getHealth(), peerIds);
     }
 
-    /** Ranks the live nodes by health, and then by placement order. All of them compute the same ranks. */
+    /** Ranks the live nodes by health, and then by their {@link LeaderOrder}. All of them compute the same ranks. */
     public long getElectionDelayMillis(int shard) {
         boolean preferredToThis = true;
         int rank = 0;
-        for (int nodeId : metadataStore.getMetadata().getPlacement(shard)) {
+        for (int nodeId : order.getNodeIds(shard)) {
             if (nodeId == localNodeId) {
                 preferredToThis = false;
             } else if (peers.isAlive(nodeId)) {
@@ -107,17 +121,41 @@ public final class LeaderPolicy {
             if (leader == null || clock.getNowMillis() - leader.getStartMillis() < tuning.warmUpMillis()) {
                 continue;
             }
-            for (int nodeId : metadataStore.getMetadata().getPlacement(replica.getShard())) {
-                boolean isEligible = peers.getEligibleMillis(nodeId) >= 0;
-                // A move to the next node would only precede one to this node.
-                if (nodeId == localNodeId || (isEligible && !isTransferDue(replica.getShard(), nodeId))) {
-                    break;
-                }
-                if (isEligible && !hasLaggedRecently(nodeId) && leader.transferTo(nodeId)) {
-                    return;
-                }
+            if (transferToPreferredNode(replica.getShard(), leader)) {
+                return;
             }
         }
+    }
+
+    private boolean transferToPreferredNode(int shard, Leadership leader) {
+        boolean requiresZone = false;
+        for (int nodeId : order.getNodeIds(shard)) {
+            if (nodeId == localNodeId || (requiresZone && !order.isInPreferredZone(nodeId))) {
+                return false;
+            }
+            if (peers.getEligibleMillis(nodeId) < 0) {
+                continue;
+            }
+            if (!hasHeadroom(peers.getLoad(nodeId), shard)) {
+                // A move to the next node would only precede one to this node, unless it brings the shard into the
+                // zone.
+                if (!order.entersPreferredZone(localNodeId, nodeId)) {
+                    return false;
+                }
+                requiresZone = true;
+            } else if (!isTransferDue(shard, nodeId)) {
+                return false;
+            } else if (!hasLaggedRecently(nodeId) && leader.transferTo(nodeId)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A cold node, or a zone that cannot lead every shard, stops gaining leaders before it has to hand them over again. */
+    private boolean hasHeadroom(LoadReport targetLoad, int shard) {
+        return targetLoad.acceptsShard(shard)
+                && !AppendDelay.of(targetLoad).isNoticeablyLongerThan(AppendDelay.of(getLoadReport()));
     }
 
     /**
@@ -125,9 +163,8 @@ public final class LeaderPolicy {
      * not compiled a leader's code. A node that has had a backlog requests each shard itself. See journal/slow-nodes.md.
      */
     private boolean isTransferDue(int shard, int targetId) {
-        int requestedShard = peers.getLoad(targetId).requestedShard();
-        if (requestedShard != LoadReport.ANY_SHARD) {
-            return requestedShard == shard;
+        if (peers.getLoad(targetId).requestedShard() == shard) {
+            return true;
         }
         double elapsedShare = (double) peers.getEligibleMillis(targetId) / Math.max(1, tuning.warmUpMillis());
         int earlierCount = 0;
@@ -159,7 +196,7 @@ public final class LeaderPolicy {
         if (leader == null) {
             return;
         }
-        List<Integer> placement = metadataStore.getMetadata().getPlacement(replica.getShard());
+        List<Integer> placement = order.getNodeIds(replica.getShard());
         if (placement.stream()
                         .filter(nodeId -> peers.getHealth(nodeId) == Health.NORMAL)
                         .noneMatch(leader::transferTo)

@@ -22,10 +22,13 @@ import java.util.TreeMap;
 final class LoadMeter {
     static final int PERIOD_COUNT = 6;
 
+    /** After the period of a handover, these show its effect. */
+    static final int FRESH_PERIOD_COUNT = 2;
+
     private static final long PERIOD_NANOS = 100_000_000;
 
-    /** Replication and confirmation, and a third for the waits between them that distance lengthens. */
-    private static final int ROUND_TRIPS_PER_APPEND = 3;
+    /** Replication and confirmation. Over a distance they overlap, which leaves room for the waits that distance lengthens. */
+    private static final int ROUND_TRIPS_PER_APPEND = 2;
 
     /** The time constant of the means of a shard. */
     private static final double SMOOTHING_SECONDS = 0.4;
@@ -49,6 +52,7 @@ final class LoadMeter {
     private long periodStartNanos;
     private long tickCount;
     private long tickDelayMicros;
+    private double roundTripMillis;
 
     private long lastGainMillis;
 
@@ -79,8 +83,7 @@ final class LoadMeter {
         double seconds = (nowNanos - periodStartNanos) / 1e9;
         periodStartNanos = nowNanos;
         double loopMillis = tickDelayMicros / 1e3 / tickCount;
-        // A saturated loop lengthens even the shortest round trip, on the way out and on the way in.
-        double distanceMillis = ROUND_TRIPS_PER_APPEND * Math.max(0, peers.getMinRoundTripMillis() - 2 * loopMillis);
+        double distanceMillis = ROUND_TRIPS_PER_APPEND * updateRoundTrip(loopMillis);
         Map<Integer, AppendTotals> totalsByShard = scheduler.takeAppendTotals();
         AppendTotals period = new AppendTotals();
         SortedMap<Integer, ShardLoad> nextLoads = new TreeMap<>();
@@ -110,6 +113,23 @@ final class LoadMeter {
         return true;
     }
 
+    /**
+     * A saturated loop lengthens even the shortest round trip, on the way out and on the way in. Subtracting that would leave a
+     * busy node no distance at all, and make it look slower than an idle peer, so what it has measured earlier still counts.
+     */
+    private double updateRoundTrip(double loopMillis) {
+        double maxMillis = peers.getMinRoundTripMillis();
+        double minMillis = Math.max(0, maxMillis - 2 * loopMillis);
+        double stepMillis = Math.max((minMillis - roundTripMillis) / 20, (maxMillis - roundTripMillis) / 600);
+        roundTripMillis = Math.min(maxMillis, roundTripMillis + stepMillis);
+        return Math.max(minMillis, roundTripMillis);
+    }
+
+    /** Returns the part of the round trip to a majority that is distance. It follows a longer one within seconds. */
+    double getRoundTripMillis() {
+        return roundTripMillis;
+    }
+
     /** Returns the mean over the appends of the latest {@code periodCount} periods. */
     AppendDelay getDelay(int periodCount) {
         return toDelay(periods.stream().limit(periodCount).toList());
@@ -117,12 +137,20 @@ final class LoadMeter {
 
     /** Returns whether all periods but one had many calls with a noticeable delay. One stall affects fewer. */
     boolean hasLastingDelay() {
+        return countDelayedPeriods() >= PERIOD_COUNT - 1;
+    }
+
+    /** Returns whether any period had many calls with a noticeable delay. */
+    boolean hasRecentDelay() {
+        return countDelayedPeriods() > 0;
+    }
+
+    private long countDelayedPeriods() {
         return periods.stream()
-                        .filter(period -> period.waitingCalls() >= minWaitingCalls)
-                        .map(period -> toDelay(List.of(period)))
-                        .filter(AppendDelay::isNoticeable)
-                        .count()
-                >= PERIOD_COUNT - 1;
+                .filter(period -> period.waitingCalls() >= minWaitingCalls)
+                .map(period -> toDelay(List.of(period)))
+                .filter(AppendDelay::isNoticeable)
+                .count();
     }
 
     Collection<ShardLoad> getShardLoads() {

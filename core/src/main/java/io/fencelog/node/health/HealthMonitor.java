@@ -148,7 +148,7 @@ public final class HealthMonitor {
 
     /** The peers include placed nodes that do not vote, so a shard can have a majority without most of them. */
     private boolean reachesMajority(Collection<Integer> peerIds) {
-        return 2 * (1 + peerIds.stream().filter(peers::isAlive).count()) > peerIds.size() + 1
+        return 2 * (1 + peerIds.stream().filter(peers::isInContact).count()) > peerIds.size() + 1
                 || replicas.getAll().stream()
                         .anyMatch(replica -> peers.isMajorityAlive(replica.getMembership(), localNodeId));
     }

@@ -1,5 +1,6 @@
 package io.fencelog.node.metadata;
 
+import io.fencelog.protocol.NodeInfo;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,13 +11,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Orders the replicas of each shard. Nodes are first in equal numbers of shards, and shards with the same first choices
  * differ in the next one, so the leaders of a failed node move to many nodes instead of one. A node of the
  * preferred zone changes ranks only with another node of that zone.
  */
-final class LeaderPreference {
+public final class LeaderPreference {
     private final int rank;
     private final Set<Integer> preferredIds;
 
@@ -30,11 +34,62 @@ final class LeaderPreference {
         this.preferredIds = preferredIds;
     }
 
-    /** Reorders each list in place. An order that is already balanced is unchanged. */
-    static void balanceRanks(Collection<List<Integer>> shards, int replicaCount, Set<Integer> preferredIds) {
+    /**
+     * Reorders each list in place. An order that is already balanced is unchanged.
+     *
+     * @param machineCounts empty counts with which to balance the first rank over machines too; null to ignore machines
+     */
+    static void balanceRanks(
+            Collection<List<Integer>> shards,
+            int replicaCount,
+            Set<Integer> preferredIds,
+            @Nullable LeaderCounts machineCounts) {
         for (int rank = 0; rank < replicaCount - 1; rank++) {
-            new LeaderPreference(rank, preferredIds).balanceRank(shards);
+            LeaderPreference preference = new LeaderPreference(rank, preferredIds);
+            preference.balanceRank(shards);
+            if (rank == 0 && machineCounts != null) {
+                preference.balanceMachines(shards, machineCounts);
+            }
         }
+    }
+
+    /**
+     * Reorders each list of {@code candidatesByShard} in place, so that its first node evens out the leaders of {@code nodes}
+     * and of their machines.
+     *
+     * @param fixedLeaderIds the leader of each other shard
+     */
+    public static void chooseLeaders(
+            Collection<List<Integer>> candidatesByShard, List<Integer> fixedLeaderIds, Collection<NodeInfo> nodes) {
+        LeaderPreference preference = new LeaderPreference(0, Set.of());
+        LeaderCounts counts = new LeaderCounts(nodes);
+        for (int nodeId : fixedLeaderIds) {
+            preference.addCount(List.of(nodeId), 1);
+            counts.addLeaders(nodeId, 1);
+        }
+        preference.balanceRank(candidatesByShard);
+        preference.balanceMachines(candidatesByShard, counts);
+    }
+
+    /** With few shards per node, the nodes that lead one more than others must not share a machine. */
+    private void balanceMachines(Collection<List<Integer>> shards, LeaderCounts counts) {
+        shards.forEach(replicas -> counts.addLeaders(replicas.get(0), 1));
+        boolean changed;
+        do {
+            changed = false;
+            for (int sourceId : new TreeSet<>(shardCountByNode.keySet())) {
+                counts.addLeaders(sourceId, -1);
+                int sourceCount = shardCountByNode.getOrDefault(sourceId, 0);
+                int targetId = shiftLeader(
+                        shards,
+                        sourceId,
+                        nodeId -> shardCountByNode.getOrDefault(nodeId, 0) < sourceCount
+                                && counts.getCostOfLeader(nodeId) < counts.getCostOfLeader(sourceId),
+                        new HashSet<>());
+                changed |= targetId != NodeInfo.NO_NODE;
+                counts.addLeaders(targetId == NodeInfo.NO_NODE ? sourceId : targetId, 1);
+            }
+        } while (changed);
     }
 
     private void balanceRank(Collection<List<Integer>> shards) {
@@ -51,32 +106,36 @@ final class LeaderPreference {
     /** Single swaps stop short when a node with too many leaders shares no shard with a node that has too few. */
     private boolean shiftAnyLeader(Collection<List<Integer>> shards) {
         for (Map.Entry<Integer, Integer> source : new TreeMap<>(shardCountByNode).entrySet()) {
-            if (shiftLeader(shards, source.getKey(), source.getValue() - 2, new HashSet<>())) {
+            IntPredicate hasFewerLeaders = nodeId -> shardCountByNode.getOrDefault(nodeId, 0) <= source.getValue() - 2;
+            if (shiftLeader(shards, source.getKey(), hasFewerLeaders, new HashSet<>()) != NodeInfo.NO_NODE) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Moves one leader along a path of shards, from {@code sourceId} to a node with at most {@code maxLeaderCount}. */
-    private boolean shiftLeader(
-            Collection<List<Integer>> shards, int sourceId, int maxLeaderCount, Set<Integer> visitedIds) {
+    /** Moves one leader along a path of shards, from {@code sourceId} to a target. Returns that, or {@link NodeInfo#NO_NODE}. */
+    private int shiftLeader(
+            Collection<List<Integer>> shards, int sourceId, IntPredicate isTarget, Set<Integer> visitedIds) {
         visitedIds.add(sourceId);
         for (List<Integer> replicas : shards) {
             if (replicas.get(0) != sourceId) {
                 continue;
             }
             for (int nodeId : findCandidates(replicas)) {
-                if (shardCountByNode.getOrDefault(nodeId, 0) <= maxLeaderCount
-                        || (!visitedIds.contains(nodeId) && shiftLeader(shards, nodeId, maxLeaderCount, visitedIds))) {
+                int targetId = isTarget.test(nodeId) ? nodeId : NodeInfo.NO_NODE;
+                if (targetId == NodeInfo.NO_NODE && !visitedIds.contains(nodeId)) {
+                    targetId = shiftLeader(shards, nodeId, isTarget, visitedIds);
+                }
+                if (targetId != NodeInfo.NO_NODE) {
                     addCount(replicas, -1);
                     Collections.swap(replicas, 0, replicas.indexOf(nodeId));
                     addCount(replicas, 1);
-                    return true;
+                    return targetId;
                 }
             }
         }
-        return false;
+        return NodeInfo.NO_NODE;
     }
 
     /** Each swap lowers the sum of the squared counts, so repeated calls terminate. */

@@ -76,7 +76,16 @@ public final class Placement {
         SortedMap<Integer, List<Integer>> placement =
                 new ReplicaAssigner(activeNodes, preferredIds, current).assignReplicas(replicaCount);
         placement.values().forEach(nodeIds -> nodeIds.sort(Comparator.comparing(id -> !preferredIds.contains(id))));
-        LeaderPreference.balanceRanks(placement.tailMap(0).values(), replicaCount, preferredIds);
+        // A change that a release before format 5 logged must replay to the same order. It knew no labels or preferred
+        // zone.
+        boolean balancesMachines = current.values().stream().allMatch(List::isEmpty)
+                || !preferredIds.isEmpty()
+                || activeNodes.stream().anyMatch(node -> !node.machine().isEmpty());
+        LeaderPreference.balanceRanks(
+                placement.tailMap(0).values(),
+                replicaCount,
+                preferredIds,
+                balancesMachines ? new LeaderCounts(activeNodes) : null);
         placement.replaceAll((shard, replicas) -> List.copyOf(replicas));
         return Collections.unmodifiableSortedMap(placement);
     }

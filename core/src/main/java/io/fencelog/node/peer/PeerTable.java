@@ -182,10 +182,19 @@ public final class PeerTable implements Peers {
         return heartbeat == null ? LoadReport.IDLE : heartbeat.load();
     }
 
+    /**
+     * As {@link #isAlive(int)}, but traffic does not shorten the timeout. A leader that needs a stalled peer for its majority gains nothing by
+     * giving up its shards early, because every other leader would need that peer too.
+     */
+    public boolean isInContact(int nodeId) {
+        Peer peer = getPeer(nodeId);
+        return isAlive(peer) || (peer.connected && getSilenceMillis(nodeId) <= tuning.failureTimeoutMillis());
+    }
+
     public boolean isMajorityAlive(Membership membership, int localNodeId) {
         int aliveCount = 0;
         for (int voterId : membership.voters()) {
-            aliveCount += voterId == localNodeId || isAlive(voterId) ? 1 : 0;
+            aliveCount += voterId == localNodeId || isInContact(voterId) ? 1 : 0;
         }
         return aliveCount >= membership.getMajority();
     }

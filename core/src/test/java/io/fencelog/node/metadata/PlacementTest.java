@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -124,13 +123,18 @@ class PlacementTest {
         assertThat(getImbalance(cleared, 0, 1)).isLessThanOrEqualTo(1);
     }
 
-    @Test
-    void spreadsTheLeadersOfALostPreferredZoneOverTheOtherZones() {
-        ClusterMetadata metadata =
-                applyChange(createMetadata(createNodes(9, 9, 3)), new MetadataChange.PreferLeaderZone(1, "zone-1"));
+    @ParameterizedTest
+    @CsvSource({"27,9,3", "15,5,1", "18,6,3"})
+    void balancesLeadersOverMachines(int nodeCount, int hostCount, int zoneCount) {
+        ClusterMetadata metadata = createMetadata(createNodes(nodeCount, hostCount, zoneCount));
 
-        assertThat(Stream.of(2, 3, 5, 6, 8, 9).map(nodeId -> countReplicas(metadata, nodeId, 2, 3)))
-                .allMatch(count -> count >= 5 && count <= 8);
+        assertThat(getImbalance(metadata, 0, 1)).isLessThanOrEqualTo(1);
+        assertThat(metadata.nodes().stream()
+                        .collect(Collectors.groupingBy(
+                                NodeInfo::host,
+                                Collectors.summingLong(node -> countReplicas(metadata, node.id(), 0, 1))))
+                        .values())
+                .allMatch(count -> Math.abs(count - 40.0 / hostCount) < 1);
     }
 
     @Test

@@ -9,7 +9,6 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.admin.MetadataCalls;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.protocol.admin.MetadataResult;
@@ -22,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
-import tools.jackson.databind.node.ObjectNode;
 
 /** Calls that read and change nodes, leaders and settings. The node authorizes and logs each change. */
 final class AdminRoutes {
@@ -189,17 +187,15 @@ final class AdminRoutes {
     }
 
     private static CompletableFuture<Response> getSettings(Exchange exchange) {
-        return readMetadata(exchange).thenApply(metadata -> {
-            ObjectNode json = Response.createObject();
-            for (Setting setting : Setting.values()) {
-                json.put(setting.getKey(), metadata.getSetting(setting));
-            }
-            return Response.ofJson(json);
-        });
+        return readMetadata(exchange).thenApply(metadata -> Response.ofJson(metadata.listSettings()));
     }
 
     private static CompletableFuture<Response> setSetting(Exchange exchange) {
         String key = exchange.getName("key");
+        if (key.equals(ClusterMetadata.PREFERRED_LEADER_ZONE_KEY)) {
+            String zone = exchange.body().getText("value");
+            return changeMetadata(exchange, version -> new MetadataChange.PreferLeaderZone(version, zone));
+        }
         long value = exchange.body().getLong("value", Long.MIN_VALUE);
         return changeMetadata(exchange, version -> new MetadataChange.SetSetting(version, key, value));
     }

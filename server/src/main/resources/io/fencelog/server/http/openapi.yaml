@@ -1033,7 +1033,9 @@ paths:
               additionalProperties: false
               required: [value]
               properties:
-                value: {$ref: '#/components/schemas/Int64'}
+                value:
+                  description: An integer, or for preferredLeaderZone the name of a zone; an empty name prefers none
+                  anyOf: [{$ref: '#/components/schemas/Int64'}, {type: string}]
       responses:
         '200':
           description: Success
@@ -1359,7 +1361,7 @@ components:
         orphanedCredits: {type: array, items: {type: object}}
         missingLegs: {type: array, items: {type: object}}
         violations: {type: array, items: {type: string}}
-    Settings: {type: object, additionalProperties: {$ref: '#/components/schemas/Int64'}}
+    Settings: {type: object, properties: {preferredLeaderZone: {type: string}}, additionalProperties: {$ref: '#/components/schemas/Int64'}}
     Placement: {type: object, additionalProperties: {type: array, items: {type: integer}}}
     Session:
       type: object

@@ -38,6 +38,15 @@ class HttpAdminTest {
                         .get("retentionBytes")
                         .asInt())
                 .isEqualTo(1_000_000);
+        node.callWithCondition("PUT /v1/config/preferredLeaderZone", "{'value':'zone-9'}")
+                .assertError(409, "REFUSED");
+        node.callWithCondition("PUT /v1/config/preferredLeaderZone", "{'value':''}")
+                .assertSuccess();
+        assertThat(node.call("GET /v1/config")
+                        .assertSuccess()
+                        .get("preferredLeaderZone")
+                        .asString())
+                .isEmpty();
 
         int targetId = cluster.awaitLeader(0) % 3 + 1;
         node.call("POST /v1/shards/0/leader", "{'node':%d}".formatted(targetId)).assertSuccess();

@@ -1,0 +1,105 @@
+package io.fencelog.node.balance;
+
+import io.fencelog.node.core.LoopClock;
+import io.fencelog.node.core.NodeContext;
+import io.fencelog.protocol.LoadReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Predicts whether a peer would lead a shard of this node so much faster that it is worth a transfer. A peer with few
+ * shards has a short delay because it has few shards. So a handover must either even out the rates of the two nodes, or
+ * leave a node that is slower than those which lead as much. See journal/leaders-follow-backlog.md.
+ */
+final class HandoverRule {
+    /** Nodes recover from a burst or a cold start at different times, and the last one is not slow for that. */
+    private static final long SHARED_BACKLOG_MILLIS = 3000;
+
+    /** Halves {@link #provenRate} in about a minute. */
+    private static final double PROVEN_RATE_DECAY_PER_PERIOD = 0.999;
+
+    /** A transfer stops its shard for about five round trips, so the further the peers are, the longer a mild delay must last. */
+    private static final double SMOOTHING_PERIODS_PER_ROUND_TRIP_MILLI = 2;
+
+    private static final double MIN_SMOOTHING_PERIODS = 5;
+
+    private final LoopClock clock;
+    private final LoadMeter meter;
+    private final Map<Integer, Long> backlogMillisByPeer = new HashMap<>();
+    private SortedMap<Integer, LoadReport> peerReports = new TreeMap<>();
+    private AppendDelay smoothedDelay = AppendDelay.of(LoadReport.IDLE);
+
+    /** The highest recent rate that this node or a peer has led without a backlog. */
+    private double provenRate;
+
+    HandoverRule(NodeContext context, LoadMeter meter) {
+        clock = context.clock();
+        this.meter = meter;
+    }
+
+    /** Called at the end of each period, with the reports of the live peers. */
+    void update(LoadReport ownReport, SortedMap<Integer, LoadReport> livePeerReports) {
+        peerReports = livePeerReports;
+        double periodCount =
+                MIN_SMOOTHING_PERIODS + SMOOTHING_PERIODS_PER_ROUND_TRIP_MILLI * meter.getRoundTripMillis();
+        smoothedDelay = smoothedDelay.moveToward(meter.getDelay(1), 1 / periodCount);
+        provenRate *= PROVEN_RATE_DECAY_PER_PERIOD;
+        raiseProvenRate(ownReport);
+        peerReports.forEach((nodeId, report) -> {
+            raiseProvenRate(report);
+            if (AppendDelay.of(report).isBacklogged()) {
+                backlogMillisByPeer.put(nodeId, clock.getNowMillis());
+            }
+        });
+    }
+
+    /**
+     * @param isBareMajority whether the shard needs every live voter, so that this node delays the peer's appends too
+     * @param isContinuing whether this node has just handed a shard over
+     */
+    boolean isWorthwhile(int targetId, double shardRate, boolean isBareMajority, boolean isContinuing) {
+        LoadReport target = peerReports.getOrDefault(targetId, LoadReport.IDLE);
+        if (!isSlowerThan(AppendDelay.of(target), isBareMajority, isContinuing)
+                || (!isBareMajority && !isContinuing && hasHadRecentBacklog(targetId))) {
+            return false;
+        }
+        double ownRate = meter.getTotalRate();
+        if (target.getTotalRate() + 1.25 * shardRate <= ownRate) {
+            return true;
+        }
+        // A shard with most of the load would take the backlog from node to node, unless a node is known to lead more.
+        return (2 * shardRate <= ownRate || 1.25 * shardRate < provenRate)
+                && AppendDelay.findMedian(peerReports.values(), 0.75 * ownRate)
+                        .map(peerDelay -> isSlowerThan(peerDelay, isBareMajority, isContinuing))
+                        .orElse(true);
+    }
+
+    /** A report covers all periods, so the first handover needs all of them too: a delay of all nodes shows later in it. */
+    private boolean isSlowerThan(AppendDelay peerDelay, boolean isBareMajority, boolean isContinuing) {
+        return exceeds(meter.getDelay(LoadMeter.FRESH_PERIOD_COUNT), peerDelay, isBareMajority, isContinuing)
+                && (isContinuing
+                        || (exceeds(meter.getDelay(LoadMeter.PERIOD_COUNT), peerDelay, isBareMajority, false)
+                                && exceeds(smoothedDelay, peerDelay, isBareMajority, false)));
+    }
+
+    /** A gain of less than a round trip is not worth the transfer, and callers near this node would lose it again. */
+    private boolean exceeds(AppendDelay ownDelay, AppendDelay peerDelay, boolean isBareMajority, boolean isContinuing) {
+        AppendDelay excess = ownDelay.reduceService(meter.getRoundTripMillis());
+        return isBareMajority
+                ? excess.isNoticeable() && excess.hasMuchSlowerLoopThan(peerDelay, isContinuing)
+                : excess.isMuchSlowerThan(peerDelay, isContinuing);
+    }
+
+    private void raiseProvenRate(LoadReport report) {
+        if (!AppendDelay.of(report).isBacklogged()) {
+            provenRate = Math.max(provenRate, (double) report.getTotalRate());
+        }
+    }
+
+    private boolean hasHadRecentBacklog(int nodeId) {
+        return clock.getNowMillis() - backlogMillisByPeer.getOrDefault(nodeId, -SHARED_BACKLOG_MILLIS)
+                < SHARED_BACKLOG_MILLIS;
+    }
+}
