@@ -43,9 +43,13 @@ class RegionScenarioTest extends LoadScenario {
     private static final long RETURN_WAIT_MILLIS = 250;
 
     @BeforeEach
-    void startRegions() {
-        startCluster(Profile.createForBacklogs(SHARD_COUNT)
-                .withNodes(NODE_COUNT, 5)
+    void startNineNodes() {
+        startRegions(NODE_COUNT, 5, SHARD_COUNT);
+    }
+
+    private void startRegions(int nodeCount, int replicaCount, int shardCount) {
+        startCluster(Profile.createForBacklogs(shardCount)
+                .withNodes(nodeCount, replicaCount)
                 .withZones(3)
                 .withWarmUpMillis(WARM_UP_MILLIS)
                 .withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
@@ -112,19 +116,28 @@ class RegionScenarioTest extends LoadScenario {
     }
 
     @Test
-    void leadersLeaveAZoneWithoutHeadroomSettleAndReturnAfterThePeak() {
+    void leadersLeaveAZoneWithoutHeadroomAndReturnAfterThePeak() {
         setAllRates(HIGH_RATE);
         events.runFor(6000);
-        assertThat(load.measureP99Millis(2000)).isLessThan(RETURN_WAIT_MILLIS);
 
-        // Each node of the zone tries twice whether it can lead more.
-        events.runFor(27_000);
-        checkNoLeaderMoves(35_000);
+        assertThat(load.measureP99Millis(2000)).isLessThan(RETURN_WAIT_MILLIS);
         assertThat(countLeadersInZone()).isBetween(3, SHARD_COUNT - 3);
 
         setAllRates(LOW_RATE);
         events.runFor(8000);
+
         assertThat(countLeadersInZone()).isEqualTo(SHARD_COUNT);
+    }
+
+    /** The zone's only node can lead one of the two shards. Without a limit, its third trial would follow a backoff of 32 s. */
+    @Test
+    void zoneWithoutHeadroomStopsTryingToLeadMore() {
+        startRegions(3, 3, 2);
+        setAllRates(2 * HIGH_RATE);
+        events.runFor(30_000);
+
+        checkNoLeaderMoves(40_000);
+        assertThat(countLeadersInZone()).isOne();
     }
 
     @Test
@@ -184,7 +197,7 @@ class RegionScenarioTest extends LoadScenario {
     }
 
     private List<Integer> getNodeIds(String zone) {
-        return IntStream.rangeClosed(1, NODE_COUNT)
+        return IntStream.rangeClosed(1, cluster.getNodes().size())
                 .filter(nodeId -> getZone(nodeId).equals(zone))
                 .boxed()
                 .toList();

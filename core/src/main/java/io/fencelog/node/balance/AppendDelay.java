@@ -52,21 +52,8 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
         return delays.stream().skip(delays.size() / 2).findFirst();
     }
 
-    /** Returns a step of an exponential moving average, in which {@code sample} has {@code weight}. */
-    AppendDelay moveToward(AppendDelay sample, double weight) {
-        return new AppendDelay(
-                queueMillis + weight * (sample.queueMillis - queueMillis),
-                serviceMillis + weight * (sample.serviceMillis - serviceMillis),
-                loopMillis + weight * (sample.loopMillis - loopMillis));
-    }
-
     double getTotalMillis() {
         return queueMillis + serviceMillis;
-    }
-
-    /** Returns the part of the service time that exceeds {@code millis}. */
-    AppendDelay reduceService(double millis) {
-        return new AppendDelay(queueMillis, Math.max(0, serviceMillis - millis), loopMillis);
     }
 
     /** Returns whether the delay is long enough to look for a faster leader. */

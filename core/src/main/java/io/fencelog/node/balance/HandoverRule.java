@@ -25,11 +25,13 @@ final class HandoverRule {
 
     private static final double MIN_SMOOTHING_PERIODS = 5;
 
+    private static final double MIN_GAIN_MILLIS = 10;
+
     private final LoopClock clock;
     private final LoadMeter meter;
     private final Map<Integer, Long> backlogMillisByPeer = new HashMap<>();
     private SortedMap<Integer, LoadReport> peerReports = new TreeMap<>();
-    private AppendDelay smoothedDelay = AppendDelay.of(LoadReport.IDLE);
+    private double smoothedDelayMillis;
 
     /** The highest recent rate that this node or a peer has led without a backlog. */
     private double provenRate;
@@ -44,7 +46,7 @@ final class HandoverRule {
         peerReports = livePeerReports;
         double periodCount =
                 MIN_SMOOTHING_PERIODS + SMOOTHING_PERIODS_PER_ROUND_TRIP_MILLI * meter.getRoundTripMillis();
-        smoothedDelay = smoothedDelay.moveToward(meter.getDelay(1), 1 / periodCount);
+        smoothedDelayMillis += (meter.getDelay(1).getTotalMillis() - smoothedDelayMillis) / periodCount;
         provenRate *= PROVEN_RATE_DECAY_PER_PERIOD;
         raiseProvenRate(ownReport);
         peerReports.forEach((nodeId, report) -> {
@@ -73,23 +75,25 @@ final class HandoverRule {
         return (2 * shardRate <= ownRate || 1.25 * shardRate < provenRate)
                 && AppendDelay.findMedian(peerReports.values(), 0.75 * ownRate)
                         .map(peerDelay -> isSlowerThan(peerDelay, isBareMajority, isContinuing))
-                        .orElse(true);
+                        .orElse(!isContinuing);
     }
 
     /** A report covers all periods, so the first handover needs all of them too: a delay of all nodes shows later in it. */
     private boolean isSlowerThan(AppendDelay peerDelay, boolean isBareMajority, boolean isContinuing) {
-        return exceeds(meter.getDelay(LoadMeter.FRESH_PERIOD_COUNT), peerDelay, isBareMajority, isContinuing)
-                && (isContinuing
-                        || (exceeds(meter.getDelay(LoadMeter.PERIOD_COUNT), peerDelay, isBareMajority, false)
-                                && exceeds(smoothedDelay, peerDelay, isBareMajority, false)));
-    }
-
-    /** A gain of less than a round trip is not worth the transfer, and callers near this node would lose it again. */
-    private boolean exceeds(AppendDelay ownDelay, AppendDelay peerDelay, boolean isBareMajority, boolean isContinuing) {
-        AppendDelay excess = ownDelay.reduceService(meter.getRoundTripMillis());
-        return isBareMajority
-                ? excess.isNoticeable() && excess.hasMuchSlowerLoopThan(peerDelay, isContinuing)
-                : excess.isMuchSlowerThan(peerDelay, isContinuing);
+        AppendDelay freshDelay = meter.getDelay(LoadMeter.FRESH_PERIOD_COUNT);
+        AppendDelay delay = isContinuing ? freshDelay : meter.getDelay(LoadMeter.PERIOD_COUNT);
+        double lastingMillis =
+                Math.min(freshDelay.getTotalMillis(), isContinuing ? Double.MAX_VALUE : smoothedDelayMillis);
+        // A gain of less than a round trip is not worth the transfer, and callers near this node would lose it again.
+        double minMillis = meter.getRoundTripMillis() + (isContinuing ? MIN_GAIN_MILLIS / 2 : MIN_GAIN_MILLIS);
+        if (isBareMajority) {
+            return lastingMillis > minMillis
+                    && freshDelay.hasMuchSlowerLoopThan(peerDelay, isContinuing)
+                    && delay.hasMuchSlowerLoopThan(peerDelay, isContinuing);
+        }
+        return lastingMillis > peerDelay.getTotalMillis() + minMillis
+                && freshDelay.isMuchSlowerThan(peerDelay, isContinuing)
+                && delay.isMuchSlowerThan(peerDelay, isContinuing);
     }
 
     private void raiseProvenRate(LoadReport report) {

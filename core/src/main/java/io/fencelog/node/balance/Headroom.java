@@ -21,7 +21,7 @@ final class Headroom {
     private static final long MAX_BACKOFF_MILLIS = 256_000;
 
     /** For how many periods the node must keep up with its peers, with its current shards, before it requests another. */
-    private static final int SHORT_MEASUREMENT_PERIODS = 10;
+    private static final int SHORT_MEASUREMENT_PERIODS = 15;
 
     /** The same for a shard that takes it beyond half of {@link #capacityRate}, which needs a node that has recovered. */
     private static final int LONG_MEASUREMENT_PERIODS = DelayHistory.MAX_PERIOD_COUNT;
@@ -45,7 +45,11 @@ final class Headroom {
     private long measuredGainMillis;
     private int requestedShard = LoadReport.NO_SHARD;
 
-    private record Candidate(int shard, long rate, long leaderRate, boolean isPreferred, boolean entersZone) {}
+    private record Candidate(int shard, long rate, long leaderRate, boolean isFirstChoice, boolean entersZone) {
+        boolean isPreferred() {
+            return isFirstChoice || entersZone;
+        }
+    }
 
     Headroom(NodeContext context, LoadMeter meter, LeaderOrder order) {
         localNodeId = context.nodeId();
@@ -114,11 +118,12 @@ final class Headroom {
             measuredGainMillis = meter.getLastGainMillis();
             history.clear();
         }
-        history.addPeriod(ownDelay, peerDelay);
+        history.addPeriod(meter.getDelay(1), peerDelay);
         requestedShard = candidates.stream()
                 .filter(candidate ->
                         (candidate.shard() == previousShard && !isDelayed) || hasRoomFor(candidate, ownRate))
-                .min(Comparator.comparingLong(Candidate::rate))
+                .min(Comparator.comparing((Candidate candidate) -> candidate.entersZone() && !candidate.isFirstChoice())
+                        .thenComparingLong(Candidate::rate))
                 .map(Candidate::shard)
                 .orElse(LoadReport.NO_SHARD);
     }
@@ -174,10 +179,10 @@ final class Headroom {
                 if (!metadataStore.getMetadata().getPlacement(rate.shard()).contains(localNodeId)) {
                     continue;
                 }
-                boolean isPreferred = entersZone || isFirstChoice(order.getNodeIds(rate.shard()), isNormalPeer);
-                if (isPreferred || isBacklogged) {
+                boolean isFirstChoice = isFirstChoice(order.getNodeIds(rate.shard()), isNormalPeer);
+                if (isFirstChoice || entersZone || isBacklogged) {
                     candidates.add(
-                            new Candidate(rate.shard(), rate.bytesPerSecond(), leaderRate, isPreferred, entersZone));
+                            new Candidate(rate.shard(), rate.bytesPerSecond(), leaderRate, isFirstChoice, entersZone));
                 }
             }
         });

@@ -30,6 +30,8 @@ final class LoadMeter {
     /** Replication and confirmation. Over a distance they overlap, which leaves room for the waits that distance lengthens. */
     private static final int ROUND_TRIPS_PER_APPEND = 2;
 
+    private static final double MAX_IDLE_LOOP_MILLIS = 1;
+
     /** The time constant of the means of a shard. */
     private static final double SMOOTHING_SECONDS = 0.4;
 
@@ -53,6 +55,7 @@ final class LoadMeter {
     private long tickCount;
     private long tickDelayMicros;
     private double roundTripMillis;
+    private int idlePeriodCount;
 
     private long lastGainMillis;
 
@@ -83,7 +86,8 @@ final class LoadMeter {
         double seconds = (nowNanos - periodStartNanos) / 1e9;
         periodStartNanos = nowNanos;
         double loopMillis = tickDelayMicros / 1e3 / tickCount;
-        double distanceMillis = ROUND_TRIPS_PER_APPEND * updateRoundTrip(loopMillis);
+        updateRoundTrip(loopMillis);
+        double distanceMillis = ROUND_TRIPS_PER_APPEND * roundTripMillis;
         Map<Integer, AppendTotals> totalsByShard = scheduler.takeAppendTotals();
         AppendTotals period = new AppendTotals();
         SortedMap<Integer, ShardLoad> nextLoads = new TreeMap<>();
@@ -113,19 +117,15 @@ final class LoadMeter {
         return true;
     }
 
-    /**
-     * A saturated loop lengthens even the shortest round trip, on the way out and on the way in. Subtracting that would leave a
-     * busy node no distance at all, and make it look slower than an idle peer, so what it has measured earlier still counts.
-     */
-    private double updateRoundTrip(double loopMillis) {
-        double maxMillis = peers.getMinRoundTripMillis();
-        double minMillis = Math.max(0, maxMillis - 2 * loopMillis);
-        double stepMillis = Math.max((minMillis - roundTripMillis) / 20, (maxMillis - roundTripMillis) / 600);
-        roundTripMillis = Math.min(maxMillis, roundTripMillis + stepMillis);
-        return Math.max(minMillis, roundTripMillis);
+    /** A busy loop lengthens even the shortest recent round trip, by an unknown amount. So only an idle one sees a longer distance at once. */
+    private void updateRoundTrip(double loopMillis) {
+        idlePeriodCount = loopMillis < MAX_IDLE_LOOP_MILLIS ? Math.min(idlePeriodCount + 1, PERIOD_COUNT) : 0;
+        double recentMillis = peers.getMinRoundTripMillis();
+        double knownMillis = Math.max(roundTripMillis, peers.getBaseRoundTripMillis());
+        roundTripMillis = idlePeriodCount == PERIOD_COUNT ? recentMillis : Math.min(recentMillis, knownMillis);
     }
 
-    /** Returns the part of the round trip to a majority that is distance. It follows a longer one within seconds. */
+    /** Returns the part of the round trip to a majority that is distance. */
     double getRoundTripMillis() {
         return roundTripMillis;
     }

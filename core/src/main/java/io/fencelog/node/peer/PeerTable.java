@@ -135,6 +135,11 @@ public final class PeerTable implements Peers {
         return selectMajorityValue(RoundTripMeter::getMinMillis);
     }
 
+    /** As {@link #getMinRoundTripMillis}, over about a minute. */
+    public double getBaseRoundTripMillis() {
+        return selectMajorityValue(RoundTripMeter::getBaseMillis);
+    }
+
     private double selectMajorityValue(ToDoubleFunction<RoundTripMeter> getter) {
         double[] values = monitoredPeers.stream()
                 .filter(this::isAlive)

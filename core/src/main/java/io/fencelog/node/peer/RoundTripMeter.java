@@ -10,13 +10,27 @@ final class RoundTripMeter {
     /** The minimum follows a longer distance within about this many samples. */
     private static final int MIN_SAMPLE_COUNT = 32;
 
+    /** The base follows a longer distance within about a minute. */
+    private static final int BASE_SAMPLE_COUNT = 2400;
+
     private double meanMillis;
+    private double baseMillis;
     private double minMillis;
 
     void addSample(long roundTripMillis) {
         double sampleMillis = Math.min((double) roundTripMillis, 2 * meanMillis + MAX_RISE_MILLIS);
         meanMillis += (sampleMillis - meanMillis) / MEAN_SAMPLE_COUNT;
         minMillis = Math.min(sampleMillis, minMillis + (sampleMillis - minMillis) / MIN_SAMPLE_COUNT);
+        // A link that is not measured yet has a round trip of 0.
+        if (roundTripMillis > 0) {
+            double stepMillis = (roundTripMillis - baseMillis) / (baseMillis == 0 ? 1 : BASE_SAMPLE_COUNT);
+            baseMillis = Math.min((double) roundTripMillis, baseMillis + stepMillis);
+        }
+    }
+
+    /** Returns the shortest round trip of about the last minute. */
+    double getBaseMillis() {
+        return Math.min(baseMillis, minMillis);
     }
 
     double getMinMillis() {
