@@ -25,6 +25,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
 - [Leaders follow the backlog](leaders-follow-backlog.md)
+- [Leaders in a preferred zone](preferred-leader-zone.md)
+- [The loss and the return of a region](region-loss-and-return.md)
 - [Write availability under overlapping faults](write-availability.md)
 - [Acknowledgements of an earlier boot](stale-acknowledgements.md)
 - [Counting time constants](time-constants.md)

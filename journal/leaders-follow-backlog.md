@@ -50,6 +50,22 @@ The distant variant has 60,000 transfers/s from 2,000 payers, stops of 40%, and 
 In the local runs, p99 peaked at 250 to 380 ms. It was 124, 32 and 33 in the fourth second, and single later seconds reached 97, against 49 without the fault. So twice the control's p99 within 3 s holds in two of three runs at best.
 Ten of the 17 handovers preceded the fault, on cold nodes and at a step of the rate. The third distant run shared its machine with another cluster. An earlier commit made no handover in 40 s at 25,000/s.
 
+## Handovers among equally busy nodes
+
+[At 300,000 transfers/s](national-run.md) on 27 nodes with one or two shards each, the rules above made 259 handovers in twelve minutes, each of which delayed its shard by 200 to 500 ms. Nearly all log lines ended with "against 0 ms there".
+
+| Cause | Change |
+| --- | --- |
+| Twice the loop's delay was taken off the round trip. At a delay of 10 ms, a busy node had no distance left, while an idle one subtracted 60 ms. The same wait looked like 60 ms against 0 | Distance is the shortest round trip of the last minute. Only a node with an idle loop accepts a longer one at once |
+| The opposite error: a saturated simulated loop lengthened the round trip by five times its delay, until the node subtracted everything and kept its leaders | The same |
+| A node without leaders has no delay, so it attracted a node's only shard, which left another idle node | A handover must even out the two rates, unless the node is much slower than the median of those that lead as much (`HandoverRule`) |
+| Half a second of delay, as beside a snapshot, is less than a transfer costs between regions | The gain must exceed a round trip, in a mean over 0.5 s plus 0.2 s per millisecond of it |
+| A node continued until it led nothing, because its backlog had not drained 300 ms later | It waits while its delay falls by a quarter per step |
+| With a region down, a successor did not count the shard as its own, accepted all shards after its backoff, and handed it over again | A shard prefers its first normal node |
+
+Two more changes concern returns. A node had to keep up in 30 noisy periods in a row, with a margin wide enough for a slow node that leads one shard. It now compares means (`DelayHistory`), and scales its
+loop's delay by the load that it would add. And a node that `SlownessDetector` had relieved before its backlog lasted half a second got all shards back at once; any delayed period now counts.
+
 ## Checks
 
 In the simulator, each reply costs its node processor time, and a node can be slower by a factor. `BacklogChecker` fails a run in which a shard's backlog grows for 4 s while the simulated processor of a replica
@@ -62,4 +78,3 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.
 - With random routing, a slow node without leaders still forwards its share of the calls.
-- A preferred zone belongs in the order of `BacklogBalancer.findTargets` and in the placement's first node. With several nodes per machine, a target should be on another machine; its delay already shows a shared shortage.
