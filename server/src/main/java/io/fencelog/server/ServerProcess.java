@@ -83,8 +83,7 @@ public final class ServerProcess {
         Runtime runtime = Runtime.getRuntime();
         ServerOptions options = new ServerOptions(
                 runtime.maxMemory() / nodes.size(),
-                // Rounded down, three nodes on eight processors would have no apply thread.
-                (runtime.availableProcessors() + nodes.size() - 1) / nodes.size(),
+                Math.max(1, Math.round((float) runtime.availableProcessors() / nodes.size())),
                 nodes.size(),
                 ServerProcess::haltProcess,
                 reply -> true,
@@ -111,7 +110,7 @@ public final class ServerProcess {
     }
 
     private static ProcessorSet selectProcessors(String threadName) {
-        if (threadName.startsWith("loop-") || threadName.startsWith("http-call-")) {
+        if (threadName.startsWith("loop-") || threadName.startsWith("io-") || threadName.startsWith("http-call-")) {
             return ProcessorSet.LOOP;
         }
         if (threadName.startsWith("apply-")) {

@@ -1,10 +1,13 @@
 package io.fencelog.protocol.codec;
 
+import io.fencelog.api.Limits;
 import io.fencelog.protocol.BackupLayouts;
 import io.fencelog.protocol.BackupRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.codec.sbe.AdministerDecoder;
@@ -39,6 +42,10 @@ import io.fencelog.protocol.codec.sbe.GetMembershipDecoder;
 import io.fencelog.protocol.codec.sbe.GetMembershipEncoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochDecoder;
 import io.fencelog.protocol.codec.sbe.GrantEpochEncoder;
+import io.fencelog.protocol.codec.sbe.KeyTimeDecoder;
+import io.fencelog.protocol.codec.sbe.KeyTimeEncoder;
+import io.fencelog.protocol.codec.sbe.KeyedAppendsDecoder;
+import io.fencelog.protocol.codec.sbe.KeyedAppendsEncoder;
 import io.fencelog.protocol.codec.sbe.LookUpKeyDecoder;
 import io.fencelog.protocol.codec.sbe.LookUpKeyEncoder;
 import io.fencelog.protocol.codec.sbe.OpenDecoder;
@@ -47,6 +54,8 @@ import io.fencelog.protocol.codec.sbe.QueryDecoder;
 import io.fencelog.protocol.codec.sbe.QueryEncoder;
 import io.fencelog.protocol.codec.sbe.ReadDecoder;
 import io.fencelog.protocol.codec.sbe.ReadEncoder;
+import io.fencelog.protocol.codec.sbe.ReadRecordsDecoder;
+import io.fencelog.protocol.codec.sbe.ReadRecordsEncoder;
 import io.fencelog.protocol.codec.sbe.RelayDecoder;
 import io.fencelog.protocol.codec.sbe.RelayEncoder;
 import io.fencelog.protocol.codec.sbe.ReplayDecoder;
@@ -63,6 +72,8 @@ import io.fencelog.protocol.codec.sbe.TransferLeaderDecoder;
 import io.fencelog.protocol.codec.sbe.TransferLeaderEncoder;
 import io.fencelog.protocol.codec.sbe.TrimDecoder;
 import io.fencelog.protocol.codec.sbe.TrimEncoder;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -71,9 +82,12 @@ final class RequestCodec {
     private static final IdempotencyKey NO_KEY = new IdempotencyKey(new byte[0], "");
 
     private final AppendEncoder appendEncoder = new AppendEncoder();
+    private final KeyedAppendsEncoder keyedAppendsEncoder = new KeyedAppendsEncoder();
     private final QueryEncoder queryEncoder = new QueryEncoder();
+    private final KeyTimeEncoder keyTimeEncoder = new KeyTimeEncoder();
     private final ResolveEncoder resolveEncoder = new ResolveEncoder();
     private final ReadEncoder readEncoder = new ReadEncoder();
+    private final ReadRecordsEncoder readRecordsEncoder = new ReadRecordsEncoder();
     private final GrantEpochEncoder grantEpochEncoder = new GrantEpochEncoder();
     private final OpenEncoder openEncoder = new OpenEncoder();
     private final CloseEncoder closeEncoder = new CloseEncoder();
@@ -98,9 +112,12 @@ final class RequestCodec {
     private final ReplayEncoder replayEncoder = new ReplayEncoder();
     private final EncodedBackupRequestEncoder backupEncoder = new EncodedBackupRequestEncoder();
     private final AppendDecoder appendDecoder = new AppendDecoder();
+    private final KeyedAppendsDecoder keyedAppendsDecoder = new KeyedAppendsDecoder();
     private final QueryDecoder queryDecoder = new QueryDecoder();
+    private final KeyTimeDecoder keyTimeDecoder = new KeyTimeDecoder();
     private final ResolveDecoder resolveDecoder = new ResolveDecoder();
     private final ReadDecoder readDecoder = new ReadDecoder();
+    private final ReadRecordsDecoder readRecordsDecoder = new ReadRecordsDecoder();
     private final GrantEpochDecoder grantEpochDecoder = new GrantEpochDecoder();
     private final OpenDecoder openDecoder = new OpenDecoder();
     private final CloseDecoder closeDecoder = new CloseDecoder();
@@ -133,11 +150,17 @@ final class RequestCodec {
             output.begin(sessionReadEncoder).epoch(reader.epoch()).clientId(reader.clientId());
         }
         if (request instanceof Command.Append append) {
-            output.begin(appendEncoder).putBatch(append.batch(), 0, append.batch().length);
+            encodeAppend(append, output);
+        } else if (request instanceof KeyedAppends keyed) {
+            output.begin(keyedAppendsEncoder).appendCount(keyed.getAppends().size());
+            for (Command.Append append : keyed.getAppends()) {
+                encodeAppend(append, output);
+            }
         } else if (request instanceof Request.Query query) {
             output.begin(queryEncoder).putQuery(query.query(), 0, query.query().length);
         } else if (request instanceof Command.Resolve resolve) {
             IdempotencyKey key = Objects.requireNonNullElse(resolve.key(), NO_KEY);
+            encodeKeyTime(key, output);
             output.begin(resolveEncoder)
                     .epoch(resolve.session().epoch())
                     .firstSequence(resolve.firstSequence())
@@ -153,6 +176,12 @@ final class RequestCodec {
                     .maxBytes(read.maxBytes())
                     .waitMillis(read.waitMillis())
                     .generation(read.generation());
+        } else if (request instanceof Request.ReadRecords read) {
+            output.begin(readRecordsEncoder)
+                    .chainId(read.chainId())
+                    .maxRecords(read.maxRecords())
+                    .maxPayloadBytes(read.maxPayloadBytes())
+                    .putOffsets(read.offsets(), 0, read.offsets().length);
         } else if (request instanceof Command.GrantEpoch grantEpoch) {
             output.begin(grantEpochEncoder)
                     .expectedEpoch(grantEpoch.expectedEpoch())
@@ -217,6 +246,7 @@ final class RequestCodec {
             output.begin(backupEncoder).putBody(body, 0, body.length);
         } else if (request instanceof Request.LookUpKey lookup) {
             IdempotencyKey key = Objects.requireNonNullElse(lookup.key(), NO_KEY);
+            encodeKeyTime(key, output);
             output.begin(lookUpKeyEncoder)
                     .epoch(lookup.session().epoch())
                     .sequence(lookup.sequence())
@@ -242,22 +272,13 @@ final class RequestCodec {
 
     Request decode(MessageInput input) {
         return switch (input.peekTemplateId()) {
-            case AppendDecoder.TEMPLATE_ID -> {
-                input.begin(appendDecoder);
-                yield new Command.Append(input.readBytes());
-            }
+            case AppendDecoder.TEMPLATE_ID -> decodeAppend(input);
+            case KeyedAppendsDecoder.TEMPLATE_ID -> decodeKeyedAppends(input);
             case QueryDecoder.TEMPLATE_ID -> {
                 input.begin(queryDecoder);
                 yield new Request.Query(input.readBytes());
             }
-            case ResolveDecoder.TEMPLATE_ID -> {
-                ResolveDecoder fields = input.begin(resolveDecoder);
-                yield new Command.Resolve(
-                        new SessionId(input.readText(), fields.epoch()),
-                        fields.firstSequence(),
-                        fields.count(),
-                        readKey(input, fields.hasKey() != 0));
-            }
+            case ResolveDecoder.TEMPLATE_ID -> decodeResolve(input, KeyTimes.NO_TIME);
             case ReadDecoder.TEMPLATE_ID -> {
                 ReadDecoder fields = input.begin(readDecoder);
                 yield new Request.Read(
@@ -266,6 +287,11 @@ final class RequestCodec {
                         fields.maxBytes(),
                         fields.waitMillis(),
                         fields.generation());
+            }
+            case ReadRecordsDecoder.TEMPLATE_ID -> {
+                ReadRecordsDecoder fields = input.begin(readRecordsDecoder);
+                yield new Request.ReadRecords(
+                        input.readBytes(), fields.chainId(), fields.maxRecords(), fields.maxPayloadBytes());
             }
             case GrantEpochDecoder.TEMPLATE_ID -> {
                 GrantEpochDecoder fields = input.begin(grantEpochDecoder);
@@ -351,12 +377,12 @@ final class RequestCodec {
                 input.begin(backupDecoder);
                 yield BackupLayouts.decode(BackupRequest.class, input.readBytes());
             }
-            case LookUpKeyDecoder.TEMPLATE_ID -> {
-                LookUpKeyDecoder fields = input.begin(lookUpKeyDecoder);
-                yield new Request.LookUpKey(
-                        new SessionId(input.readText(), fields.epoch()),
-                        fields.sequence(),
-                        readKey(input, fields.hasKey() != 0));
+            case LookUpKeyDecoder.TEMPLATE_ID -> decodeLookup(input, KeyTimes.NO_TIME);
+            case KeyTimeDecoder.TEMPLATE_ID -> {
+                long createdAtMillis = input.begin(keyTimeDecoder).createdAtMillis();
+                yield input.peekTemplateId() == ResolveDecoder.TEMPLATE_ID
+                        ? decodeResolve(input, createdAtMillis)
+                        : decodeLookup(input, createdAtMillis);
             }
             case SessionReadDecoder.TEMPLATE_ID -> {
                 SessionReadDecoder fields = input.begin(sessionReadDecoder);
@@ -391,8 +417,53 @@ final class RequestCodec {
         };
     }
 
-    private static @Nullable IdempotencyKey readKey(MessageInput input, boolean hasKey) {
-        IdempotencyKey key = new IdempotencyKey(input.readBytes(), input.readText());
+    private void encodeKeyTime(IdempotencyKey key, MessageOutput output) {
+        if (key.createdAtMillis() != KeyTimes.NO_TIME) {
+            output.begin(keyTimeEncoder).createdAtMillis(key.createdAtMillis());
+        }
+    }
+
+    private Command.Resolve decodeResolve(MessageInput input, long createdAtMillis) {
+        ResolveDecoder fields = input.begin(resolveDecoder);
+        return new Command.Resolve(
+                new SessionId(input.readText(), fields.epoch()),
+                fields.firstSequence(),
+                fields.count(),
+                readKey(input, fields.hasKey() != 0, createdAtMillis));
+    }
+
+    private Request.LookUpKey decodeLookup(MessageInput input, long createdAtMillis) {
+        LookUpKeyDecoder fields = input.begin(lookUpKeyDecoder);
+        return new Request.LookUpKey(
+                new SessionId(input.readText(), fields.epoch()),
+                fields.sequence(),
+                readKey(input, fields.hasKey() != 0, createdAtMillis));
+    }
+
+    private static @Nullable IdempotencyKey readKey(MessageInput input, boolean hasKey, long createdAtMillis) {
+        IdempotencyKey key = new IdempotencyKey(input.readBytes(), input.readText(), createdAtMillis);
         return hasKey ? key : null;
+    }
+
+    private void encodeAppend(Command.Append append, MessageOutput output) {
+        output.begin(appendEncoder).putBatch(append.batch(), 0, append.batch().length);
+    }
+
+    private Command.Append decodeAppend(MessageInput input) {
+        input.begin(appendDecoder);
+        return new Command.Append(input.readBytes());
+    }
+
+    private Request decodeKeyedAppends(MessageInput input) {
+        int appendCount = input.begin(keyedAppendsDecoder).appendCount();
+        Limits.checkRange("appendCount", appendCount, 1, KeyedAppends.MAX_APPENDS);
+        List<Command.Append> appends = new ArrayList<>(appendCount);
+        while (appends.size() < appendCount) {
+            appends.add(decodeAppend(input));
+        }
+        KeyedAppends request = new KeyedAppends(appends);
+        // The event loop then finds the result.
+        request.findValidIds();
+        return request;
     }
 }
