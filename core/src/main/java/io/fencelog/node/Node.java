@@ -1,12 +1,12 @@
 package io.fencelog.node;
 
-import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.balance.CatchUpPacer;
 import io.fencelog.node.balance.LeaderPolicy;
 import io.fencelog.node.call.CallHandler;
 import io.fencelog.node.call.CallRouter;
 import io.fencelog.node.call.ClientConnection;
+import io.fencelog.node.call.ClientRegistry;
 import io.fencelog.node.call.Forwarder;
 import io.fencelog.node.call.GrowthChecks;
 import io.fencelog.node.call.LeaderDirectory;
@@ -74,12 +74,10 @@ import io.fencelog.replica.core.Tuning;
 import io.fencelog.replica.transfer.LostKeyDonor;
 import io.fencelog.storage.LostHistory;
 import io.fencelog.storage.Storage;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -136,7 +134,7 @@ public final class Node {
     private final SnapshotScheduler snapshots;
     private final StatusCollector statusCollector;
     private final CommitMarks commitMarks;
-    private final Set<ClientConnection> clients = new LinkedHashSet<>();
+    private final ClientRegistry clients;
     private final Interval heartbeatInterval;
     private final Interval placementInterval = new Interval(100);
     private final Interval maintenanceInterval = new Interval(1000);
@@ -204,9 +202,10 @@ public final class Node {
                 admission::getMemoryUsage,
                 environment.storage()::getWalBacklogBytes);
         leaderPolicy = new LeaderPolicy(context, peers, health, callScheduler, loop);
-        catchUpPacer = new CatchUpPacer(context, peers, environment.processNodeCount());
+        catchUpPacer = new CatchUpPacer(context, peers);
         callHandler = new CallHandler(
                 context, callScheduler, router, shardCalls, environment.archive(), generations::forceRecovery);
+        clients = new ClientRegistry(metadataStore, environment.admission(), health, directory, callHandler);
         growthChecks = new GrowthChecks(replicas, stateLimit, shardCalls);
         delivery = new MessageDelivery(new NodeDeliveryHost(context, peers, stateLimit, directory));
         reconciler = new MembershipReconciler(context, peers, leaderPolicy);
@@ -339,32 +338,16 @@ public final class Node {
 
     /** Subscribes {@code connection} to topology and leader changes. */
     public void onClientConnected(ClientConnection connection) {
-        // The topology of a copy would lead the client to the original cluster.
-        if (refuseIfCopy(connection, Message.CallReply.REJECTION_CALL_ID)) {
-            return;
-        }
-        clients.add(connection);
-        if (health.getHealth() != Health.NORMAL) {
-            connection.send(new Message.Readiness(false));
-        }
-        connection.send(new Message.Topology(metadataStore.getMetadata()));
-        connection.send(directory.getAll());
+        clients.onClientConnected(connection);
     }
 
     /** Handles a client's message. Every call gets exactly one reply. */
     public void onClientMessage(ClientConnection connection, ClientMessage message) {
-        if (message instanceof Message.Call call) {
-            if (!refuseIfCopy(connection, call.callId())) {
-                callHandler.onClientCall(connection, call);
-            }
-        } else if (message instanceof Message.Ping) {
-            connection.send(message);
-        }
+        clients.onClientMessage(connection, message);
     }
 
     public void onClientDisconnected(ClientConnection connection) {
-        clients.remove(connection);
-        callHandler.onClientDisconnected(connection);
+        clients.onClientDisconnected(connection);
     }
 
     /** Returns the time from the last tick until heartbeats are due. */
@@ -383,7 +366,7 @@ public final class Node {
         loop.onTick();
         peers.tick(health.getHealth());
         if (health.updateHealth(heartbeats.getPeerIds())) {
-            broadcast(new Message.Readiness(health.getHealth() == Health.NORMAL));
+            clients.broadcast(new Message.Readiness(health.getHealth() == Health.NORMAL));
         }
         long nowMillis = clock.getNowMillis();
         catchUpPacer.tick(heartbeats.getPeerIds());
@@ -447,7 +430,7 @@ public final class Node {
         Message.Leaders changes = directory.takeChanges();
         if (changes != null) {
             changes.leaders().forEach(leader -> delivery.onLeaderChanged(leader.shard()));
-            broadcast(changes);
+            clients.broadcast(changes);
         }
         storage.flush();
     }
@@ -496,19 +479,12 @@ public final class Node {
         } else {
             replica.tick();
         }
+        leaderPolicy.tickReplica(replica);
         delivery.tickShard(replica.getShard());
     }
 
     private boolean isDiskVerified() {
         return replicas.getAll().stream().allMatch(Replica::isDiskVerified);
-    }
-
-    private boolean refuseIfCopy(ClientConnection connection, long callId) {
-        String problem = environment.admission().getAddressProblem();
-        if (problem != null) {
-            connection.send(new Message.CallReply(callId, new Reply.Failure(ErrorCode.UNAVAILABLE, problem)));
-        }
-        return problem != null;
     }
 
     private void adoptMetadata(@Nullable ClusterMetadata metadata) {
@@ -517,7 +493,7 @@ public final class Node {
                 && enrollment.prepareAdoption(metadata)) {
             metadataStore.setMetadata(metadata);
             applyMetadata();
-            broadcast(new Message.Topology(metadata));
+            clients.broadcast(new Message.Topology(metadata));
         }
     }
 
@@ -536,12 +512,6 @@ public final class Node {
             }
         });
         replicas.getAll().forEach(replica -> replica.observeGeneration(metadata.getLostGeneration(replica.getShard())));
-    }
-
-    private void broadcast(ClientMessage message) {
-        for (ClientConnection client : clients) {
-            client.send(message);
-        }
     }
 
     private final class Host implements ReplicaHost, ReplicaOwner {

@@ -13,7 +13,8 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Selects the replicas that a tick visits: those with a timeout or a transfer in progress, and a few of the {@linkplain
- * Replica#tryEndTickRequest steady} ones in rotation. A node with many leaders counts the idle ones as steady. See journal/idle-shards.md.
+ * Replica#tryEndTickRequest steady} ones in rotation. A node with many leaders counts those as steady that are idle or have no waiting request.
+ * With many replicas, a follower skips some rounds. See journal/idle-shards.md.
  */
 final class ReplicaTicker {
     private static final long ROTATION_MILLIS = 100;
@@ -32,6 +33,7 @@ final class ReplicaTicker {
     private boolean isVisiting;
     private long previousMillis;
     private int rotation;
+    private long roundCount;
 
     ReplicaTicker(ReplicaSet replicas, PeerTable peers) {
         this.replicas = replicas;
@@ -52,19 +54,25 @@ final class ReplicaTicker {
 
     void tick(long nowMillis, Collection<Integer> peerIds, Consumer<Replica> visitor) {
         List<Replica> all = replicas.getAll();
-        long dueCount = detectPeerFailure(peerIds)
+        boolean hasPeerFailed = detectPeerFailure(peerIds);
+        long dueCount = hasPeerFailed
                 ? all.size()
                 : nowMillis * all.size() / ROTATION_MILLIS - previousMillis * all.size() / ROTATION_MILLIS;
         previousMillis = nowMillis;
         for (long remaining = Math.min(dueCount, all.size()); remaining > 0; remaining--) {
             rotation = (rotation + 1) % all.size();
-            all.get(rotation).requestTick();
+            roundCount += rotation == 0 ? 1 : 0;
+            Replica replica = all.get(rotation);
+            if (hasPeerFailed || replica.isLeading() || (roundCount + rotation) % replicas.getSweepFactor() == 0) {
+                replica.requestTick();
+            }
         }
         isVisiting = true;
         for (int remaining = queue.size(); remaining > 0; remaining--) {
             Replica replica = queue.remove();
             visitor.accept(replica);
-            boolean isIdle = nowMillis - inputMillisByShard.get(replica.getShard()) >= IDLE_MILLIS;
+            boolean isIdle = nowMillis - inputMillisByShard.get(replica.getShard()) >= IDLE_MILLIS
+                    || replica.countWaitingRequests() == 0;
             if (!replica.tryEndTickRequest(isIdle && queue.size() >= CHEAP_VISIT_COUNT)) {
                 queue.add(replica);
             }

@@ -488,7 +488,7 @@ public final class Replica extends ReplicaCore {
         return service == null ? null : service.dataLoss.findOrphanStatus();
     }
 
-    int countWaitingRequests() {
+    public int countWaitingRequests() {
         return service == null
                 ? 0
                 : service.proposals.getWaitingCount()

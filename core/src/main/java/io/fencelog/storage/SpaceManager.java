@@ -47,9 +47,10 @@ final class SpaceManager {
         return !hasSpaceFor(ReserveLevel.APPENDS, 0);
     }
 
+    /** The other nodes on the disk are assumed to need as much headroom, and to have written as much since the last measurement. */
     boolean hasSpaceFor(ReserveLevel level, long bytes) {
         return level == ReserveLevel.ALWAYS
-                || freeBytes - headroomBytes - unmeasuredBytes - bytes
+                || freeBytes - options.diskNodeCount() * (headroomBytes + unmeasuredBytes) - bytes
                         >= level.computeMinFreeBytes(options.reserveBytes());
     }
 

@@ -92,6 +92,27 @@ class DiskSpaceTest {
     }
 
     @Test
+    void nodeLeavesRoomForTheSnapshotsOfTheOtherNodesOnItsDisk() throws IOException {
+        node.stop();
+        node.applyEntries(node.start().appliedIndex() + 1, 150);
+        node.saveSnapshot(150);
+        node.runMillis(1000);
+        long capacityBytes = node.disk.getUsedBytes();
+        do {
+            capacityBytes += 4096;
+            node.disk.setCapacityBytes(capacityBytes);
+            node.runMillis(200);
+        } while (node.storage.isFull());
+
+        node.stop();
+        node.options = node.options.withDiskNodeCount(100);
+        node.start();
+        node.runMillis(200);
+
+        assertThat(node.storage.isFull()).isTrue();
+    }
+
+    @Test
     void trimInsideTheOnlySegmentFreesSpaceOnAFullDisk() throws IOException {
         node.stop();
         node.options = StorageFixture.createOptions(1 << 20);

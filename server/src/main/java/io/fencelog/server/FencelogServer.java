@@ -117,8 +117,9 @@ public final class FencelogServer implements AutoCloseable {
                         IoThreads.getThreadCount(options.processorCount()),
                         options.fatalErrorHandler()));
         NodeMetrics metrics = new NodeMetrics();
-        StorageOptions storageOptions =
-                config.createStorageOptions(options.heapBytes()).withSyncNanosListener(metrics::recordSyncLatency);
+        StorageOptions storageOptions = config.createStorageOptions(options.heapBytes())
+                .withDiskNodeCount(options.processNodeCount())
+                .withSyncNanosListener(metrics::recordSyncLatency);
         StorageExecutors executors = threads.createStorageExecutors(
                 task -> loop.join().executeGuarded(task), () -> loop.join().isHalted());
         Disk localDisk = new LocalDisk(node.dataDirectory());

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.call.Archive;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.membership.NodeObservation;
@@ -74,7 +75,6 @@ final class NodeRuntime implements NodeService {
     private final NodeConfig nodeConfig;
     private final @Nullable TlsContexts tls;
     private final Tuning tuning;
-    private final int processNodeCount;
     private final NodeLoop loop;
     private final NodeDriver driver;
     private final @Nullable ApplyPool applyPool;
@@ -104,7 +104,6 @@ final class NodeRuntime implements NodeService {
         status = new StatusPublisher(nodeConfig.id(), config.createSeedMetadata(), TimeSource.SYSTEM);
         driver = new NodeDriver(loop, tuning, status);
         this.applyPool = applyPool;
-        processNodeCount = options.processNodeCount();
         sockets = new Sockets(loop, config.clusterId(), nodeConfig.id(), tls);
         long peerBufferBytes =
                 Math.max(MIN_PEER_BUFFER_BYTES, Math.min(MAX_PEER_BUFFER_BYTES, options.heapBytes() / 32));
@@ -152,7 +151,6 @@ final class NodeRuntime implements NodeService {
                 storage,
                 applyPool,
                 recoveryThreadCount,
-                processNodeCount,
                 peers,
                 admission,
                 TimeSource.SYSTEM,
@@ -247,7 +245,8 @@ final class NodeRuntime implements NodeService {
         int replicaCount = driver.getNode().getReplicas().size();
         loop.scheduleGuarded(
                 this::publishStatus,
-                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount)));
+                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
+                        * ReplicaSet.computeSweepFactor(replicaCount));
         sockets.startAccepting();
     }
 

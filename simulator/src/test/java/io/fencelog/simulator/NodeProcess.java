@@ -82,7 +82,6 @@ final class NodeProcess {
                 storage,
                 hasApplyWorkers(machine.id) ? createApplyWorkers() : null,
                 /* loaderThreadCount= */ 8,
-                /* processNodeCount= */ 1,
                 sockets,
                 admission,
                 machine.clock,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Routing;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.DiskScheduler;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -113,6 +115,28 @@ class UnevenLoadScenarioTest extends LoadScenario {
     }
 
     @Test
+    void emptyNodeFetchesMoreSlowlyWhileItsPeersAreSaturated() {
+        long limitBytesPerSecond = 64 << 10;
+        startLoad(Profile.createForBacklogs(SHARD_COUNT).withLogCacheBytes(64 << 10), Routing.LEADER, SHARD_RATE);
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1024);
+        simulation.waitUntil("setting-applied", simulation.operator::isIdle);
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, limitBytesPerSecond);
+        events.runFor(3000);
+        cluster.getNode(5).replaceDirectory(new MemoryDisk());
+        startNodes(List.of(5));
+        DiskScheduler scheduler = cluster.getNode(5).getProcess().storage.getScheduler();
+
+        setAllRates(2 * SHARD_RATE);
+        events.runFor(2000);
+        assertThat(scheduler.getTransferLimit()).isEqualTo(limitBytesPerSecond / 8);
+
+        setAllRates(0);
+        events.runFor(10_000);
+        assertThat(scheduler.getTransferLimit()).isEqualTo(limitBytesPerSecond);
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 100 * limitBytesPerSecond);
+    }
+
+    @Test
     void zoneThatIsFarFromTheMajorityKeepsItsLeaders() {
         startLoad(Routing.LEADER, 0);
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 0);
@@ -157,7 +181,11 @@ class UnevenLoadScenarioTest extends LoadScenario {
     }
 
     private void startLoad(Routing routing, int shardRate) {
-        startCluster(Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
+        startLoad(Profile.createForBacklogs(SHARD_COUNT), routing, shardRate);
+    }
+
+    private void startLoad(Profile profile, Routing routing, int shardRate) {
+        startCluster(profile.withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
         events.runFor(3L * simulation.context.profile().tuning().warmUpMillis());
         cluster.stepMicros = STEP_MICROS;

@@ -21,16 +21,13 @@ public final class CatchUpPacer {
 
     private final NodeContext context;
     private final PeerTable peers;
-    private final int processNodeCount;
     private final Interval stepInterval = new Interval(STEP_MILLIS);
     private int divisor = 1;
     private long recoveryMillis;
 
-    /** The {@code processNodeCount} nodes of one process divide the setting, since they share a disk and a network interface. */
-    public CatchUpPacer(NodeContext context, PeerTable peers, int processNodeCount) {
+    public CatchUpPacer(NodeContext context, PeerTable peers) {
         this.context = context;
         this.peers = peers;
-        this.processNodeCount = processNodeCount;
     }
 
     public void tick(Collection<Integer> peerIds) {
@@ -48,7 +45,7 @@ public final class CatchUpPacer {
             }
         }
         long bytesPerSecond = context.metadataStore().getMetadata().getSetting(Setting.CATCH_UP_BYTES_PER_SECOND);
-        context.storage().getScheduler().setTransferLimit(Math.max(1, bytesPerSecond / processNodeCount / divisor));
+        context.storage().getScheduler().setTransferLimit(bytesPerSecond / divisor);
     }
 
     private boolean isSaturated(int peerId) {

@@ -4,6 +4,7 @@ import io.fencelog.node.metadata.LeaderPreference;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ final class LeaderOrder {
     private long metadataVersion = -1;
     private Map<Integer, NodeInfo> nodesById = Map.of();
     private Set<Integer> preferredIds = Set.of();
+    private Map<Integer, List<Integer>> shardsByFirstNodeId = Map.of();
 
     /** The zones or machines with several nodes whose successors are not chosen yet. That takes milliseconds for each. */
     private final Map<Integer, Set<Integer>> pendingDomainsByNodeId = new HashMap<>();
@@ -46,6 +48,14 @@ final class LeaderOrder {
             chooseSuccessors(metadata, domainIds);
         }
         return nodeIdsByShard.getOrDefault(shard, List.of());
+    }
+
+    /** Returns the share of the shards that prefer {@code nodeId} and return to it before {@code shard}: those with higher numbers. */
+    double computeReturnShare(int shard, int nodeId) {
+        refresh();
+        List<Integer> shards = shardsByFirstNodeId.getOrDefault(nodeId, List.of());
+        int index = Collections.binarySearch(shards, shard);
+        return (shards.size() - Math.abs(index + 1)) / (shards.size() + 1.0);
     }
 
     boolean isInPreferredZone(int nodeId) {
@@ -75,6 +85,9 @@ final class LeaderOrder {
         preferredIds = NodeInfo.selectZoneIds(metadata.nodes(), metadata.getPreferredLeaderZone());
         nodeIdsByShard.clear();
         nodeIdsByShard.putAll(metadata.placement());
+        shardsByFirstNodeId = metadata.placement().keySet().stream()
+                .collect(Collectors.groupingBy(
+                        shard -> metadata.getPlacement(shard).get(0)));
         pendingDomainsByNodeId.clear();
         boolean hasZones =
                 metadata.nodes().stream().map(NodeInfo::zone).distinct().count() > 1;

@@ -17,7 +17,6 @@ import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.Tuning;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 
 /** Decides which replica of a shard should lead: who campaigns first, and when a leader transfers its role. */
 public final class LeaderPolicy {
@@ -52,12 +51,14 @@ public final class LeaderPolicy {
         return backlogBalancer.getReport();
     }
 
-    public void tick(Collection<Integer> peerIds) {
-        for (Replica replica : replicas.getAll()) {
-            if (replica.isServing() && !replica.isHistoryComplete()) {
-                transferAway(replica, true);
-            }
+    /** Every tick visits a replica that lacks records or keys. */
+    public void tickReplica(Replica replica) {
+        if (replica.isServing() && !replica.isHistoryComplete()) {
+            transferAway(replica, true);
         }
+    }
+
+    public void tick(Collection<Integer> peerIds) {
         if (health.isStopping()) {
             stopMillis = Math.min(stopMillis, clock.getNowMillis());
         }
@@ -109,11 +110,12 @@ public final class LeaderPolicy {
         return false;
     }
 
-    /** Moves at most one shard toward its preferred leader, so that a returning node takes on load gradually. */
+    /** Moves at most one shard, or half a percent of many, toward their preferred leaders, so that a returning node takes on load gradually. */
     public void balance() {
         if (metadataStore.getMetadata().getSetting(Setting.LEADER_BALANCING) == 0) {
             return;
         }
+        int remainingCount = 1 + replicas.getAll().size() / 200;
         for (Replica replica : replicas.getAll()) {
             Leadership leader = replica.findLeadership();
             // A preferred node behind a slow link loses the election that a transfer starts. If each new leader
@@ -121,7 +123,7 @@ public final class LeaderPolicy {
             if (leader == null || clock.getNowMillis() - leader.getStartMillis() < tuning.warmUpMillis()) {
                 continue;
             }
-            if (transferToPreferredNode(replica.getShard(), leader)) {
+            if (transferToPreferredNode(replica.getShard(), leader) && --remainingCount == 0) {
                 return;
             }
         }
@@ -167,16 +169,7 @@ public final class LeaderPolicy {
             return true;
         }
         double elapsedShare = (double) peers.getEligibleMillis(targetId) / Math.max(1, tuning.warmUpMillis());
-        int earlierCount = 0;
-        int totalCount = 1;
-        for (Map.Entry<Integer, List<Integer>> placement :
-                metadataStore.getMetadata().placement().entrySet()) {
-            if (placement.getValue().indexOf(targetId) == 0) {
-                totalCount++;
-                earlierCount += placement.getKey() > shard ? 1 : 0;
-            }
-        }
-        return elapsedShare * elapsedShare * totalCount >= earlierCount;
+        return elapsedShare * elapsedShare >= order.computeReturnShare(shard, targetId);
     }
 
     /**

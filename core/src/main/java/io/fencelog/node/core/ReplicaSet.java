@@ -19,6 +19,11 @@ public final class ReplicaSet {
     /** The mean number of logs whose size one tick measures. */
     private static final int MEASURED_LOGS_PER_TICK = 32;
 
+    /** Work that visits every replica keeps its usual interval up to this many. */
+    private static final int REPLICAS_PER_SWEEP_INTERVAL = 400;
+
+    private static final int MAX_SWEEP_FACTOR = 5;
+
     private static final Comparator<Replica> SHARD_ORDER = Comparator.comparingInt(Replica::getShard);
 
     private final Int2ObjectHashMap<Replica> byShard = new Int2ObjectHashMap<>();
@@ -28,6 +33,8 @@ public final class ReplicaSet {
     private final List<Replica> awaitingDisk = new ArrayList<>();
     private List<Replica> all = List.of();
     private int unmeasuredTickCount;
+    private int confirmationTickCount;
+    private long confirmationDelayMillis;
 
     public @Nullable Replica find(int shard) {
         return byShard.get(shard);
@@ -47,6 +54,15 @@ public final class ReplicaSet {
     public void remove(Replica replica) {
         byShard.remove(replica.getShard());
         sortAll();
+    }
+
+    /** Returns the factor that lengthens the interval of work which visits every replica. See journal/idle-shards.md. */
+    public static int computeSweepFactor(int replicaCount) {
+        return Math.min(MAX_SWEEP_FACTOR, 1 + (replicaCount - 1) / REPLICAS_PER_SWEEP_INTERVAL);
+    }
+
+    public int getSweepFactor() {
+        return computeSweepFactor(all.size());
     }
 
     public int countFetchingReplicas() {
@@ -88,12 +104,17 @@ public final class ReplicaSet {
         awaitingDisk.clear();
     }
 
+    /** Called at each tick. With many replicas, most calls repeat the previous result. */
     public long getLongestConfirmationDelayMillis() {
-        long delayMillis = 0;
-        for (Replica replica : all) {
-            delayMillis = Math.max(delayMillis, replica.getConfirmation().getBacklogDelayMillis());
+        if (++confirmationTickCount >= getSweepFactor() * getSweepFactor()) {
+            confirmationTickCount = 0;
+            confirmationDelayMillis = 0;
+            for (Replica replica : all) {
+                confirmationDelayMillis = Math.max(
+                        confirmationDelayMillis, replica.getConfirmation().getBacklogDelayMillis());
+            }
         }
-        return delayMillis;
+        return confirmationDelayMillis;
     }
 
     public boolean hasReadBacklog() {

@@ -2,10 +2,7 @@ package io.fencelog.node.generation;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.node.call.ShardCalls;
-import io.fencelog.node.core.LoopClock;
-import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
-import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.peer.ClusterClock;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.ClusterIdentity;
@@ -16,7 +13,6 @@ import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.raft.LogStatus;
 import io.fencelog.replica.Replica;
@@ -42,13 +38,9 @@ public final class GenerationStarter {
     /** How long a node needs after a pause to reconnect, and to hear of a leader that was elected meanwhile. */
     private static final long RECONNECT_MILLIS = 2000;
 
-    private final int localNodeId;
-    private final MetadataStore metadataStore;
-    private final ReplicaSet replicas;
-    private final LoopClock clock;
+    private final NodeContext context;
     private final PeerTable peers;
     private final ClusterClock clusterClock;
-    private final TimeSource time;
     private final ShardCalls shardCalls;
     private final LostHistory lostHistory;
 
@@ -69,25 +61,21 @@ public final class GenerationStarter {
             ClusterClock clusterClock,
             ShardCalls shardCalls,
             LostHistory lostHistory) {
-        localNodeId = context.nodeId();
-        metadataStore = context.metadataStore();
-        replicas = context.replicas();
-        clock = context.clock();
+        this.context = context;
         this.peers = peers;
         this.clusterClock = clusterClock;
-        time = context.time();
         this.shardCalls = shardCalls;
         this.lostHistory = lostHistory;
     }
 
     /** The entries that the generation does not keep are durable in a file before the log loses them. */
     public void forceRecovery(int shard, Request.ForceRecovery request, Consumer<Reply> callback) {
-        Replica replica = replicas.find(shard);
-        if (replica == null || request.nodeId() != localNodeId) {
+        Replica replica = context.replicas().find(shard);
+        if (replica == null || request.nodeId() != context.nodeId()) {
             callback.accept(new Reply.Failure(
                     ErrorCode.INVALID_REQUEST,
                     "node=%d does not hold the replica of shard=%d on node=%d"
-                            .formatted(localNodeId, shard, request.nodeId())));
+                            .formatted(context.nodeId(), shard, request.nodeId())));
             return;
         }
         String refusal = findRefusal(replica, request);
@@ -101,13 +89,15 @@ public final class GenerationStarter {
                 runDeferredRecoveries();
             } else {
                 callback.accept(createFailure(
-                        ErrorCode.DISK_FULL, shard, "node=" + localNodeId + " has no space for a lost-history file"));
+                        ErrorCode.DISK_FULL,
+                        shard,
+                        "node=" + context.nodeId() + " has no space for a lost-history file"));
             }
         });
     }
 
     private void runDeferredRecoveries() {
-        while (!deferredRecoveries.isEmpty() && !clock.hasPausedWithin(RECONNECT_MILLIS)) {
+        while (!deferredRecoveries.isEmpty() && !context.clock().hasPausedWithin(RECONNECT_MILLIS)) {
             deferredRecoveries.remove().run();
         }
     }
@@ -118,14 +108,14 @@ public final class GenerationStarter {
         if (refusal != null) {
             return createFailure(ErrorCode.INVALID_REQUEST, replica.getShard(), refusal);
         }
-        ClusterMetadata metadata = metadataStore.getMetadata();
+        ClusterMetadata metadata = context.metadataStore().getMetadata();
         replica.forceMembership(
                 request.generation(),
                 getKeptIndex(replica, request),
                 Membership.ofSoleVoter(
                         // Another shard may have reported the generation already.
                         Math.min(metadata.version(), Generation.getBase(request.generation()) - 1),
-                        localNodeId,
+                        context.nodeId(),
                         request.wholeCopy() ? metadata.getPlacement(replica.getShard()) : List.of()));
         return new Reply.Done();
     }
@@ -142,10 +132,10 @@ public final class GenerationStarter {
 
     public void tick() {
         runDeferredRecoveries();
-        ClusterMetadata metadata = metadataStore.getMetadata();
+        ClusterMetadata metadata = context.metadataStore().getMetadata();
         boolean choiceDue = metadata.settings().containsKey(ClusterMetadata.RESTORED_BACKUP_KEY)
                 && metadata.getLostGeneration(ClusterMetadata.RESTORED_SHARDS) == 0;
-        for (Replica replica : replicas.getAll()) {
+        for (Replica replica : context.replicas().getAll()) {
             boolean isMetadataShard = replica.getShard() == ClusterMetadata.METADATA_SHARD;
             if (replica.isServing() && replica.isAwaitingGeneration() && (isMetadataShard || !choiceDue)) {
                 advanceShard(replica, Generation.of(replica.getTerm()));
@@ -159,9 +149,10 @@ public final class GenerationStarter {
     private void chooseRestoredGeneration(Replica metadataLeader) {
         long wallMillis = clusterClock.findTimestampMillis(metadataLeader.getMembership());
         if (chosenGeneration == 0 && wallMillis != TimestampSource.UNKNOWN) {
-            chosenGeneration = Generation.chooseNext(metadataStore.getMetadata().getGeneration(), wallMillis);
-            chosenStartMillis = clock.getNowMillis() + Generation.getWaitMillis(wallMillis);
-        } else if (chosenGeneration != 0 && clock.getNowMillis() >= chosenStartMillis) {
+            chosenGeneration =
+                    Generation.chooseNext(context.metadataStore().getMetadata().getGeneration(), wallMillis);
+            chosenStartMillis = context.clock().getNowMillis() + Generation.getWaitMillis(wallMillis);
+        } else if (chosenGeneration != 0 && context.clock().getNowMillis() >= chosenStartMillis) {
             metadataLeader.propose(new Command.Administer(
                     new MetadataChange.StartGeneration(chosenGeneration, ClusterMetadata.RESTORED_SHARDS).encode()));
         }
@@ -171,20 +162,22 @@ public final class GenerationStarter {
         int shard = replica.getShard();
         boolean isMetadataShard = shard == ClusterMetadata.METADATA_SHARD;
         Command report = new Command.Administer(new MetadataChange.StartGeneration(generation, shard).encode());
-        if (!isMetadataShard && metadataStore.getMetadata().getLostGeneration(shard) < generation) {
+        if (!isMetadataShard && context.metadataStore().getMetadata().getLostGeneration(shard) < generation) {
             // The instance ID shows that the metadata shard has the format for this change.
-            if (ClusterIdentity.of(metadataStore.getMetadata()).instanceId() != 0 && reportingShards.add(shard)) {
+            if (ClusterIdentity.of(context.metadataStore().getMetadata()).instanceId() != 0
+                    && reportingShards.add(shard)) {
                 shardCalls.callShard(ClusterMetadata.METADATA_SHARD, report, reply -> reportingShards.remove(shard));
             }
         } else if (!isWaitingForReplicas(replica.getMembership())) {
 
             if (isMetadataShard) {
                 // The data shards may have followed a change of nodes that only the nodes' copies still hold.
-                replica.propose(
-                        new Command.Administer(new MetadataChange.Reinstate(metadataStore.getMetadata()).encode()));
+                replica.propose(new Command.Administer(
+                        new MetadataChange.Reinstate(context.metadataStore().getMetadata()).encode()));
                 replica.propose(report);
             }
-            long restoredGeneration = metadataStore.getMetadata().getLostGeneration(ClusterMetadata.RESTORED_SHARDS);
+            long restoredGeneration =
+                    context.metadataStore().getMetadata().getLostGeneration(ClusterMetadata.RESTORED_SHARDS);
             replica.propose(new Command.StartGeneration(Math.max(generation, restoredGeneration), true));
         }
     }
@@ -200,7 +193,7 @@ public final class GenerationStarter {
         if (replica.getHaltReason() != null) {
             return replica.getHaltReason();
         }
-        if (time.getWallMillis() >= request.deadlineMillis()) {
+        if (context.time().getWallMillis() >= request.deadlineMillis()) {
             return "the request expired at deadlineMillis=" + request.deadlineMillis() + "; run the command again";
         }
         if (replica.getLeaderId() != NodeInfo.NO_NODE && !replica.isAwaitingGeneration()) {
@@ -213,8 +206,9 @@ public final class GenerationStarter {
 
         long lowestGeneration = Math.max(
                 Math.max(Generation.of(replica.getTerm()), replica.getState().getLostGeneration()) + 1,
-                metadataStore.getMetadata().getGeneration());
-        long expectedGeneration = Math.max(lowestGeneration, Generation.ofWallClock(time.getWallMillis()));
+                context.metadataStore().getMetadata().getGeneration());
+        long expectedGeneration =
+                Math.max(lowestGeneration, Generation.ofWallClock(context.time().getWallMillis()));
         if (request.generation() < Math.max(Generation.MIN, lowestGeneration)
                 || request.generation() > Generation.MAX
                 || Math.abs(request.generation() - expectedGeneration) > MAX_CLOCK_DIFFERENCE_SECONDS) {
@@ -224,7 +218,7 @@ public final class GenerationStarter {
                             lowestGeneration,
                             MAX_CLOCK_DIFFERENCE_SECONDS,
                             expectedGeneration,
-                            localNodeId);
+                            context.nodeId());
         }
         return null;
     }

@@ -37,6 +37,9 @@ public final class StateLimit {
 
     private long stateBytes;
 
+    /** With many replicas, a node below half of its limit measures less often. */
+    private int unmeasuredUpdateCount;
+
     public StateLimit(int ownId, long maxStateBytes, ReplicaSet replicas, PeerTable peers) {
         this.ownId = ownId;
         this.maxStateBytes = maxStateBytes;
@@ -44,7 +47,23 @@ public final class StateLimit {
         this.peers = peers;
     }
 
+    /** Called at each heartbeat. */
     public void update(Set<Integer> peerIds) {
+        int sweepFactor = 2 * stateBytes < maxStateBytes ? replicas.getSweepFactor() : 1;
+        if (++unmeasuredUpdateCount >= sweepFactor * sweepFactor) {
+            unmeasuredUpdateCount = 0;
+            measureOwnState();
+        }
+        refusalMasksByNode.keySet().removeIf(nodeId -> nodeId != ownId);
+        for (int peerId : peerIds) {
+            PeerMessage.Heartbeat heartbeat = peers.getHeartbeat(peerId);
+            if (heartbeat != null && heartbeat.refusedGrowthMask() != 0) {
+                refusalMasksByNode.put(peerId, heartbeat.refusedGrowthMask());
+            }
+        }
+    }
+
+    private void measureOwnState() {
         long sessionBytes = 0;
         long totalBytes = 0;
         long largestBytes = 0;
@@ -60,17 +79,11 @@ public final class StateLimit {
         long allocatedBytes = totalBytes + largestBytes / 2;
         long unopenedBytes = estimateUnopenedSessionBytes();
         stateBytes = allocatedBytes + unopenedBytes;
-        refusalMasksByNode.clear();
+        refusalMasksByNode.remove(ownId);
         for (StateGrowth growth : StateGrowth.values()) {
             long reservedBytes = getReservedBytes(growth, unopenedBytes);
             if (growth.isRefused(allocatedBytes + reservedBytes, sessionBytes + reservedBytes, maxStateBytes)) {
                 refusalMasksByNode.put(ownId, getOwnRefusalMask() | growth.getMask());
-            }
-        }
-        for (int peerId : peerIds) {
-            PeerMessage.Heartbeat heartbeat = peers.getHeartbeat(peerId);
-            if (heartbeat != null && heartbeat.refusedGrowthMask() != 0) {
-                refusalMasksByNode.put(peerId, heartbeat.refusedGrowthMask());
             }
         }
     }

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param applyWorkers null if the node has no spare processor
  * @param loaderThreadCount how many replicas load in parallel at a start
- * @param processNodeCount how many nodes this process runs
  * @param random seeded differently on each boot
  * @param stateMachines creates the state machine of a data shard; called from any thread
  * @param archive null if the cluster keeps no trimmed records for its readers
@@ -31,7 +30,6 @@ public record NodeEnvironment(
         Storage storage,
         @Nullable ApplyWorkers applyWorkers,
         int loaderThreadCount,
-        int processNodeCount,
         PeerNetwork network,
         PeerAdmission admission,
         TimeSource time,

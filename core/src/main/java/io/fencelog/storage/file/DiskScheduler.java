@@ -29,6 +29,7 @@ public final class DiskScheduler {
     private final ByteRate writeRate;
     private final TimeSource time;
     private final double diskBytesPerSecond;
+    private final int diskNodeCount;
     private final Map<DiskWork, WorkQueue> queues = new EnumMap<>(DiskWork.class);
     private long transferBytesPerSecond = Long.MAX_VALUE;
 
@@ -51,19 +52,21 @@ public final class DiskScheduler {
         boolean isStarting;
     }
 
-    public DiskScheduler(TimeSource time, int ioBytes) {
+    public DiskScheduler(TimeSource time, int ioBytes, int diskNodeCount) {
         this.time = time;
+        this.diskNodeCount = diskNodeCount;
         commits = new CommitLoad(time, ioBytes);
         writeRate = new ByteRate(time);
-        diskBytesPerSecond = (double) WRITES_PER_SECOND * ioBytes;
+        diskBytesPerSecond = (double) WRITES_PER_SECOND * ioBytes / diskNodeCount;
         for (DiskWork kind : KINDS) {
             queues.put(kind, new WorkQueue());
             getQueue(kind).dueNanos = time.getMonotonicNanos() - BURST_NANOS;
         }
     }
 
-    /** Limits the total rate of fetches, and separately that of backups. A new limit cancels the waits that the old one caused. */
-    public void setTransferLimit(long bytesPerSecond) {
+    /** Limits the total rate of fetches, and separately that of backups, to this node's share of the argument. A new limit cancels the waits that the old one caused. */
+    public void setTransferLimit(long diskLimitBytesPerSecond) {
+        long bytesPerSecond = Math.max(1, diskLimitBytesPerSecond / diskNodeCount);
         if (bytesPerSecond != transferBytesPerSecond) {
             transferBytesPerSecond = bytesPerSecond;
             for (DiskWork kind : KINDS) {

@@ -43,7 +43,7 @@ public final class StorageContext {
             TimeSource time,
             FileHeader header,
             int generation) {
-        scheduler = new DiskScheduler(time, options.ioBytes());
+        scheduler = new DiskScheduler(time, options.ioBytes(), options.diskNodeCount());
         disk = new QuotaDisk(volume, options.walRetainedBytes(), scheduler::onBytesWritten);
         this.options = options;
         this.time = time;

@@ -15,6 +15,7 @@ import java.util.function.LongConsumer;
  * @param reserveBytes the free space below which the disk counts as full
  * @param scrubBytesPerSecond the rate at which stored checksums are verified; 0 disables the scrub
  * @param keyMemoryBytes the memory of the key index: an eighth on the heap for its memory tables, and the rest outside it for its filters
+ * @param diskNodeCount the nodes that share the disk, this one included. They divide its bandwidth and its reserve
  * @param syncNanosListener receives the duration of each write-ahead log write and fsync, on the WAL executor
  */
 public record StorageOptions(
@@ -26,6 +27,7 @@ public record StorageOptions(
         long reserveBytes,
         long scrubBytesPerSecond,
         long keyMemoryBytes,
+        int diskNodeCount,
         LongConsumer syncNanosListener) {
     private static final int MAX_FILE_BYTES = 1 << 30;
 
@@ -37,6 +39,31 @@ public record StorageOptions(
         Limits.checkRange("blockBytes", blockBytes, 1, segmentBytes);
         Limits.checkRange("reserveBytes", reserveBytes, 0, Long.MAX_VALUE);
         Limits.checkRange("scrubBytesPerSecond", scrubBytesPerSecond, 0, Long.MAX_VALUE);
+        Limits.checkRange("diskNodeCount", diskNodeCount, 1, Integer.MAX_VALUE);
+    }
+
+    /** Returns the options of a node that has the disk to itself. */
+    public StorageOptions(
+            int walFileBytes,
+            long walRetainedBytes,
+            int segmentBytes,
+            int blockBytes,
+            int ioBytes,
+            long reserveBytes,
+            long scrubBytesPerSecond,
+            long keyMemoryBytes,
+            LongConsumer syncNanosListener) {
+        this(
+                walFileBytes,
+                walRetainedBytes,
+                segmentBytes,
+                blockBytes,
+                ioBytes,
+                reserveBytes,
+                scrubBytesPerSecond,
+                keyMemoryBytes,
+                1,
+                syncNanosListener);
     }
 
     /** Returns the defaults for a node that may use {@code heapBytes}. */
@@ -55,14 +82,18 @@ public record StorageOptions(
     }
 
     public StorageOptions withSyncNanosListener(LongConsumer listener) {
-        return copy(keyMemoryBytes, listener);
+        return copy(keyMemoryBytes, diskNodeCount, listener);
     }
 
     public StorageOptions withKeyMemoryBytes(long memoryBytes) {
-        return copy(memoryBytes, syncNanosListener);
+        return copy(memoryBytes, diskNodeCount, syncNanosListener);
     }
 
-    private StorageOptions copy(long memoryBytes, LongConsumer listener) {
+    public StorageOptions withDiskNodeCount(int nodeCount) {
+        return copy(keyMemoryBytes, nodeCount, syncNanosListener);
+    }
+
+    private StorageOptions copy(long memoryBytes, int nodeCount, LongConsumer listener) {
         return new StorageOptions(
                 walFileBytes,
                 walRetainedBytes,
@@ -72,6 +103,7 @@ public record StorageOptions(
                 reserveBytes,
                 scrubBytesPerSecond,
                 memoryBytes,
+                nodeCount,
                 listener);
     }
 

@@ -14,7 +14,7 @@ class DiskSchedulerTest {
     private static final int IO_BYTES = 256 << 10;
 
     private final ManualTime time = new ManualTime();
-    private final DiskScheduler scheduler = new DiskScheduler(time, IO_BYTES);
+    private DiskScheduler scheduler = new DiskScheduler(time, IO_BYTES, 1);
     private int logBytesPerMilli = 5000;
     private int snapshotBytesPerMilli;
     private int slowSyncMillis;
@@ -40,6 +40,16 @@ class DiskSchedulerTest {
 
         assertThat(rates.get(0)).isCloseTo(1024.0 * 256 / 336, withinPercentage(5));
         assertThat(rates.get(1)).isCloseTo(1024.0 * 16 / 336, withinPercentage(5));
+    }
+
+    @Test
+    void nodesOfOneDiskDivideItsBandwidthAndTheTransferLimit() {
+        scheduler = new DiskScheduler(time, IO_BYTES, 4);
+        logBytesPerMilli = 0;
+
+        assertThat(measureMebibytesPerSecond(DiskWork.BACKUP).get(0)).isCloseTo(256, withinPercentage(5));
+        scheduler.setTransferLimit(200 << 20);
+        assertThat(measureMebibytesPerSecond(DiskWork.BACKUP).get(0)).isCloseTo(50, withinPercentage(5));
     }
 
     @Test

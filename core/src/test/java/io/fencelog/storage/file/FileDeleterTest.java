@@ -28,7 +28,7 @@ class FileDeleterTest {
         TaskRunner reader = new TaskRunner(Runnable::run, completions::add);
         TaskRunner writer = new TaskRunner(Runnable::run, completions::add);
         DiskSchedulerTest.ManualTime time = new DiskSchedulerTest.ManualTime();
-        DiskScheduler scheduler = new DiskScheduler(time, 1);
+        DiskScheduler scheduler = new DiskScheduler(time, 1, 1);
         FileDeleter deleter = new FileDeleter(disk, reader, writer, scheduler, 1);
         AtomicBoolean isDone = new AtomicBoolean();
         deleter.deleteLater(SNAPSHOT);
