@@ -246,7 +246,7 @@ final class NodeRuntime implements NodeService {
         loop.scheduleGuarded(
                 this::publishStatus,
                 Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
-                        * ReplicaSet.computeSweepFactor(replicaCount));
+                        * (long) ReplicaSet.computeSweepFactor(replicaCount));
         sockets.startAccepting();
     }
 
