@@ -41,8 +41,8 @@ public final class ProposalQueue implements ApplyListener {
     private static final int MIN_CONTROL_BYTES = 128;
     private static final int MAX_WAITING_MESSAGE_BYTES = 4096;
 
-    /** A shard counts as busy for this long after an entry with a command. See journal/cheap-confirmation.md. */
-    private static final int BUSY_SHARD_MILLIS = 10;
+    /** See {@link #shouldMessagesWait}. */
+    private static final long MAX_BUSY_NANOS = 10_000_000;
 
     /** Where an entry's commands are cut, and also its messages, so that both with their last element can be compressed. */
     private static final int COMPRESSIBLE_PART_BYTES = EntryCompression.MAX_ORIGINAL_BYTES / 3;
@@ -70,7 +70,8 @@ public final class ProposalQueue implements ApplyListener {
     private int resultBytesPerRecord;
 
     private long queuedBytes;
-    private long nextMessageEntryMillis = Long.MIN_VALUE;
+    private long lastCommandNanos;
+    private long commitLatencyNanos;
     private long nextProposalMillis = Long.MIN_VALUE;
     private long clockRetryMillis = Long.MIN_VALUE;
 
@@ -208,6 +209,11 @@ public final class ProposalQueue implements ApplyListener {
         return messageEntryRequested;
     }
 
+    /** Returns how long the oldest command of the last applied entry with commands took since its arrival. */
+    public long getCommitLatencyNanos() {
+        return commitLatencyNanos;
+    }
+
     public long getUnappliedMessageBytes() {
         return messageCommands.getLength() + proposedMessageBytes;
     }
@@ -225,7 +231,7 @@ public final class ProposalQueue implements ApplyListener {
         timestampMillis = Math.max(timestampMillis, clockMillis);
         nextProposalMillis = context.getNowMillis() + context.tuning().proposalIntervalMillis();
         if (!queued.isEmpty()) {
-            nextMessageEntryMillis = context.getNowMillis() + BUSY_SHARD_MILLIS;
+            lastCommandNanos = queued.element().arrivalNanos();
         }
         queuedBytes = 0;
         messageEntryRequested = false;
@@ -289,9 +295,9 @@ public final class ProposalQueue implements ApplyListener {
         if (replies.isEmpty()) {
             return;
         }
-        context.metrics()
-                .recordCommitLatency(
-                        context.time().getMonotonicNanos() - proposed.element().arrivalNanos());
+        commitLatencyNanos =
+                context.time().getMonotonicNanos() - proposed.element().arrivalNanos();
+        context.metrics().recordCommitLatency(commitLatencyNanos);
         int resultIndex = 0;
         for (int replyIndex = 0; replyIndex < replies.size(); ) {
             Proposal proposal = proposed.remove();
@@ -340,7 +346,7 @@ public final class ProposalQueue implements ApplyListener {
 
     /** Every tick flushes the replica, so commands that wait for the interval need no timer. */
     public boolean isProposalDue() {
-        return (!queued.isEmpty() || isMessageEntryDue())
+        return (!queued.isEmpty() || messageEntryRequested)
                 && !leader.isTransferring()
                 && !leader.isThrottled()
                 && context.getNowMillis() >= clockRetryMillis
@@ -348,11 +354,17 @@ public final class ProposalQueue implements ApplyListener {
                         || queuedBytes >= context.tuning().chunkBytes());
     }
 
-    /** A busy shard soon has another entry, which a few messages can join. An entry of their own would cost every replica as much. */
-    private boolean isMessageEntryDue() {
-        return messageEntryRequested
-                && (context.getNowMillis() >= nextMessageEntryMillis
-                        || messageCommands.getLength() > MAX_WAITING_MESSAGE_BYTES);
+    /**
+     * Returns whether a few message commands should wait for the next entry with a command, since one of their own would cost every
+     * replica as much. That entry is expected for two commit latencies after the last, so the wait stays in proportion to a commit.
+     * A wait shorter than {@code retryNanos} could not end in time, and does not begin.
+     */
+    public boolean shouldMessagesWait(long retryNanos) {
+        long busyNanos = Math.min(MAX_BUSY_NANOS, 2 * commitLatencyNanos);
+        return messageCommands.getLength() > 0
+                && messageCommands.getLength() <= MAX_WAITING_MESSAGE_BYTES
+                && busyNanos >= retryNanos
+                && context.time().getMonotonicNanos() - lastCommandNanos < busyNanos;
     }
 
     private void finishCommand(Proposal proposal, int commandIndex, @Nullable Reply reply) {
