@@ -132,6 +132,9 @@ class KeyTimeScenarioTest extends KeyScenario {
 
     @Test
     void reusedKeyKeepsItsLaterVerdictAlsoAfterARestoration() {
+        // With these limits, the whole log is one chunk.
+        startCluster(Profile.createForBacklogs(1));
+        requireTimes();
         KeyedPayment first = commitKeys(1, this::createTimed).get(0);
         KeyedPayment second = reuseKey(first);
         assertThat(settle(second.createAppend())).isEqualTo(Status.APPLIED);
@@ -201,10 +204,13 @@ class KeyTimeScenarioTest extends KeyScenario {
         return KeyedPayment.createTimed(simulation.context, createPayment(SHARD));
     }
 
-    /** Expires {@code payment}, stops the expiry, and returns a new payment with its key. */
+    /** Expires {@code payment}, and returns a new payment with its key. */
     private KeyedPayment reuseKey(KeyedPayment payment) {
-        expireKeysSoFar();
-        setRetention(0);
+        events.runFor(100);
+        Command expiry = new Command.ExpireKeys(payment.createdAtMillis() + 51, 1);
+        cluster.getNode(1).getProcess().submit(node -> getReplica(1).propose(expiry));
+        simulation.waitUntil("key-expires", () -> getHorizonMillis() > payment.createdAtMillis());
+        events.runFor(100);
         cluster.getHistory(SHARD).forgetKey(payment.getRequestId());
         Payment next = Payment.create(
                 simulation.context, LedgerOperation.decode(payment.payment().payload()), 0);
