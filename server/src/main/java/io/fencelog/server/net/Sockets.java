@@ -26,6 +26,7 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -163,6 +164,7 @@ public final class Sockets {
         channel.config().setRecvByteBufAllocator(thread.readSizes());
         SslHandler tlsHandler =
                 tls == null ? null : addTls(channel, tls.createClientHandler(channel.alloc(), host, port));
+        joinQueuedFlushes(channel, thread);
         MessageChannel messages = MessageChannel.dial(channel, hello, thread.owner(), connection);
         thread.loop().register(channel);
         connection.attach(channel, tlsHandler, messages);
@@ -190,10 +192,20 @@ public final class Sockets {
             Channel socket, IoThreads.IoThread thread, Hello hello, int maxFrameBytes, Connection connection) {
         socket.config().setRecvByteBufAllocator(thread.readSizes()).setAutoRead(false);
         SslHandler tlsHandler = tls == null ? null : addTls(socket, tls.createServerHandler(socket.alloc()));
+        joinQueuedFlushes(socket, thread);
         MessageChannel messages = MessageChannel.accept(socket, hello, maxFrameBytes, thread.owner(), connection);
         thread.loop().register(socket);
         connection.attach(socket, tlsHandler, messages);
         messages.resumeReading();
+    }
+
+    /** An I/O thread that is several iterations behind the loop then sends their output as one TLS record and one packet. */
+    private static void joinQueuedFlushes(Channel socket, IoThreads.IoThread thread) {
+        if (!thread.loop().inEventLoop()) {
+            socket.pipeline()
+                    .addLast(new FlushConsolidationHandler(
+                            FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
+        }
     }
 
     private static SslHandler addTls(Channel socket, CertificateGuard guard) {
