@@ -1,6 +1,5 @@
 package io.fencelog.storage.keys;
 
-import io.fencelog.protocol.KeyId;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ final class MemoryTables {
     private final Queue<Waiter> waiters = new ArrayDeque<>();
     private @Nullable MemoryTable active;
     private long nextFlushMillis;
+    private int previousEntryCount;
 
     private record Waiter(long endOrdinal, Consumer<Boolean> callback) {}
 
@@ -35,21 +35,29 @@ final class MemoryTables {
     }
 
     /** Returns whether the active table is full. */
-    boolean addEntry(long ordinal, KeyId id, KeyLookup.Settled verdict) {
+    boolean addEntry(long ordinal, byte[] entries, int index) {
         if (active == null) {
-            active = new MemoryTable(ordinal, node.seed, node.maxTableBytes);
+            active = new MemoryTable(ordinal, node.seed, node.tableChunks, previousEntryCount);
             tables.add(active);
         }
-        active.addEntry(id, verdict);
+        active.addEntry(entries, index);
         return active.getEntryBytes() >= node.maxTableBytes;
     }
 
-    KeyLookup.@Nullable Settled findVerdict(KeyId id) {
-        KeyLookup.Settled verdict = null;
-        for (int index = tables.size() - 1; index >= 0 && verdict == null; index--) {
-            verdict = tables.get(index).findVerdict(id);
+    KeyLookup.@Nullable Settled findVerdict(byte[] id) {
+        long hash = KeyEntries.hashId(id, 0, node.seed);
+        for (int index = tables.size() - 1; index >= 0; index--) {
+            KeyLookup.Settled verdict = tables.get(index).findVerdict(id, hash);
+            if (verdict != null && !verdict.isExpired(runs.horizonMillis)) {
+                return verdict;
+            }
         }
-        return verdict;
+        return null;
+    }
+
+    /** See {@link MemoryTable#prefetchSlot}. */
+    int prefetchSlot(byte[] id) {
+        return active == null ? 0 : active.prefetchSlot(KeyEntries.hashId(id, 0, node.seed));
     }
 
     long getActiveBytes() {
@@ -63,6 +71,11 @@ final class MemoryTables {
     }
 
     void startFlush() {
+        // Only a full table predicts its successor. One that the budget ends would otherwise keep its slots at their
+        // size.
+        if (active != null) {
+            previousEntryCount = active.getEntryBytes() >= node.maxTableBytes ? active.getEntryCount() : 0;
+        }
         active = null;
         flushNext();
     }
@@ -101,6 +114,7 @@ final class MemoryTables {
                     nextFlushMillis = isPublished ? 0 : node.context.time.getMonotonicMillis() + FLUSH_RETRY_MILLIS;
                     if (isPublished) {
                         tables.remove(table);
+                        table.releaseChunks();
                     }
                     while (!waiters.isEmpty() && (!isPublished || isFlushed(waiters.element().endOrdinal))) {
                         waiters.remove().callback.accept(isPublished);
@@ -135,9 +149,10 @@ final class MemoryTables {
         return tables.isEmpty() || tables.get(0).fromOrdinal >= endOrdinal;
     }
 
-    private static RunJob.Step createStep(MemoryTable table, @Nullable MemoryFilter filter) {
+    private RunJob.Step createStep(MemoryTable table, @Nullable MemoryFilter filter) {
+        long horizonMillis = runs.horizonMillis;
         return writer -> {
-            table.writeTo(writer, filter);
+            table.writeTo(writer, filter, horizonMillis);
             return true;
         };
     }
