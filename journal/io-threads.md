@@ -26,7 +26,8 @@ So a node whose loop hangs still falls silent, and those classes did not change.
 - **2 MiB may wait for the loop**, counting each message's objects, for clients and for peers separately. A connection whose batch finds that queue full stops reading until the loop has received the batch.
   A window per connection would not bound 16,384 connections, and the loop can close the largest only after it has seen them. So while the queue is full, a client's socket is read 4 KiB at a time.
   The first version blocked the I/O thread on a semaphore, which is simpler, but stops its writes too. Neither thread now waits for the other.
-- **The loop encodes**, which is 3% of it. It then knows the bytes of each connection at once, for congestion and for the buffer limits, and no message is shared with another thread. Output crosses as one task per connection and iteration.
+- **The loop encodes**, which is 3% of it. It then knows the bytes of each connection at once, for congestion and for the buffer limits, and no message is shared with another thread. Output crosses as one task per connection and iteration,
+  and an I/O thread that is behind joins those of a connection into one record and packet.
 - **Without an I/O thread, the same code runs on the loop**, and a hand-off is a method call.
 
 One trap: the loop may see a Hello after the I/O thread has closed the socket and emptied its pipeline. The caller's role was read from that pipeline, and a pipeline without TLS means every right.
@@ -35,7 +36,7 @@ So a connection now keeps its TLS handler from the start.
 ## Measurements
 
 One idle 32-core virtual machine, five nodes and a million accounts; one run each of 24 s, after 18 s for `production` and 12 s for `peak`. The variants below alternated each second within these runs, so the figures mix them.
-I/O threads poll like the loop. "Withheld" is the processor time in seconds that the host withheld.
+I/O threads poll like the loop, but did not yet join flushes. "Withheld" is the processor time in seconds that the host withheld.
 
 | I/O threads | `production` p50 / p99 ms | withheld | server cores | `peak` p50 / p99 | server cores |
 | --- | --- | --- | --- | --- | --- |
@@ -44,7 +45,20 @@ I/O threads poll like the loop. "Withheld" is the processor time in seconds that
 | 2 | 39 / 105, and in a profiled run 5.1 / 13 | **466**, and 2 | 10.1, 15.8 | 1.47 / 3.7 | 16.5 |
 | 3 | 5.7 / 27 | 3 | 15.7 | | |
 
-More than one thread gained nothing: with the generator's threads they exceed the 16 processors of the event loops, and waited for them. With two, the loop polled for a quarter of its time.
+More than one thread gained nothing here: with the generator's threads they exceed the 16 processors of the event loops, and waited for them. With two, the loop polled for a quarter of its time.
+
+A second series had joined flushes, cheaper credits and followers that learn of commits from each other. Single runs of `production`, for 10 to 24 s after 12 s. Three runs lost over 100 s to the host during the load, and are left out.
+
+| I/O threads | p50 / p99 ms | the loop computes | I/O threads work, in cores |
+| --- | --- | --- | --- |
+| 1, under a profiler | 4.7 / 9.1 | 78% | 0.81 |
+| 1, with lower thresholds for C2 and `prefetchw` for allocations | 4.0 / 8.2 | 72% | 0.86 |
+| **2, and 22 processors for the loops instead of 16** | **3.2 / 8.3** | 77% | 1.18 |
+
+One thread is as busy as the loop, so a node has two from six processors on, and the loops' processor set grew from 8 to 10 sixteenths.
+Within one disturbed run with one thread, seconds with joined flushes had a p50 of 7.2 ms, and those without 8.1.
+
+With under three processors for each node, on 14 of a busy machine, and so without polling: 70,000 keyed transfers/s with TLS had a p50 of 17 ms with one I/O thread and 26 ms with none, on 8.0 and 7.2 cores. Single runs.
 
 ## The TLS engine
 

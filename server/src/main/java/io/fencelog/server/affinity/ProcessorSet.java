@@ -7,11 +7,11 @@ import java.util.BitSet;
 public enum ProcessorSet {
     ALL(0, 16),
     /** Threads that run for milliseconds at a time. */
-    BACKGROUND(0, 5),
-    /** Event loops, each of which keeps most of a processor busy. */
-    LOOP(5, 13),
+    BACKGROUND(0, 4),
+    /** Event loops and I/O threads, each of which keeps most of a processor busy. */
+    LOOP(4, 14),
     /** WAL writers, which run for microseconds between two waits for the disk. */
-    WAL(13, 16);
+    WAL(14, 16);
 
     private static final int SHARE_COUNT = 16;
 

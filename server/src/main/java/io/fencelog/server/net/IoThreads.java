@@ -15,7 +15,7 @@ public final class IoThreads {
     /** The event loop and the WAL writer take about 1.5 processors, and an I/O thread half of one. */
     private static final int MIN_PROCESSORS_FOR_ONE_THREAD = 3;
 
-    private static final int MIN_PROCESSORS_FOR_TWO_THREADS = 8;
+    private static final int MIN_PROCESSORS_FOR_TWO_THREADS = 6;
 
     private final List<PollingLoop> loops;
     private final IoThread clientThread;

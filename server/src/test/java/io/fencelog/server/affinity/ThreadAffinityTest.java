@@ -18,8 +18,8 @@ class ThreadAffinityTest {
         allowed.set(68, 72);
 
         assertThat(ProcessorSet.BACKGROUND.selectFrom(allowed).stream()).containsExactly(4, 5);
-        assertThat(ProcessorSet.LOOP.selectFrom(allowed).stream()).containsExactly(6, 7, 68, 69);
-        assertThat(ProcessorSet.WAL.selectFrom(allowed).stream()).containsExactly(70, 71);
+        assertThat(ProcessorSet.LOOP.selectFrom(allowed).stream()).containsExactly(6, 7, 68, 69, 70);
+        assertThat(ProcessorSet.WAL.selectFrom(allowed).stream()).containsExactly(71);
         assertThat(ProcessorSet.ALL.selectFrom(allowed)).isEqualTo(allowed);
     }
 

@@ -24,7 +24,7 @@ class IoThreadsTest {
     private static final int CALLS_PER_FRAME = 1000;
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "2, 0", "3, 1", "7, 1", "8, 2", "64, 2"})
+    @CsvSource({"1, 0", "2, 0", "3, 1", "5, 1", "6, 2", "64, 2"})
     void threadCountFollowsTheProcessors(int processorCount, int expectedCount) {
         assertThat(IoThreads.getThreadCount(processorCount)).isEqualTo(expectedCount);
     }
