@@ -41,6 +41,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * The peak workload over HTTP, open loop: Poisson arrivals, Zipf accounts, 64 clients, 128-byte records and one read per
  * ten writes. Latency runs from the intended send time. Every node's status, readiness and metrics are polled meanwhile.
+ * With a batch size, the writes have random idempotency keys. Batches of more than one go to random nodes, and have no reads.
  *
  * <p>Each transfer's debit is funded beforehand, untimed, and the first third of the transfers is a warm-up. The run
  * fails unless every write is posted and the balances of a sample of accounts have changed by the expected amounts.
@@ -70,7 +71,13 @@ final class HttpLoad {
     private final long[][] sequenceByClientAndShard;
     private final boolean routesToLeader;
 
-    private HttpLoad(URI nodeUri, boolean routesToLeader) {
+    /** 0 for the requests of sessions. */
+    private final int keyedBatchSize;
+
+    private final List<String> unsentBodies = new ArrayList<>();
+
+    private HttpLoad(URI nodeUri, boolean routesToLeader, int keyedBatchSize) {
+        this.keyedBatchSize = keyedBatchSize;
         this.routesToLeader = routesToLeader;
         cluster = fetchStatus(new HttpPool(threads.next(), nodeUri.getHost(), nodeUri.getPort()));
         for (int index = 0; index < THREAD_COUNT; index++) {
@@ -83,10 +90,11 @@ final class HttpLoad {
         sequenceByClientAndShard = new long[CLIENT_COUNT][cluster.shardCount()];
     }
 
-    /** Takes NODE_URL, RATE, SECONDS, and {@code leader} or {@code random}. */
+    /** Takes NODE_URL, RATE, SECONDS, {@code leader} or {@code random}, and KEYED_BATCH_SIZE. */
     public static void main(String[] arguments) throws InterruptedException {
         Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> exitWithFailure(failure));
-        HttpLoad load = new HttpLoad(URI.create(arguments[0]), arguments[3].equals("leader"));
+        HttpLoad load =
+                new HttpLoad(URI.create(arguments[0]), arguments[3].equals("leader"), Integer.parseInt(arguments[4]));
         ThreadAffinity.start(
                 load.cluster.nodes().size(),
                 name -> name.equals(MAIN_THREAD_NAME) ? ProcessorSet.LOOP : GeneratorAffinity.selectProcessors(name));
@@ -112,6 +120,9 @@ final class HttpLoad {
         generateArrivals(rate, fundedAccounts.length, (index, startNanos) -> {
             long account = fundedAccounts[index];
             sendWrite("deposits", account, "\"account\":" + account, deposits.get(account), startNanos);
+            if (index == fundedAccounts.length - 1) {
+                sendBatch("deposits", startNanos);
+            }
         });
         generateArrivals(rate, transferCount, (index, startNanos) -> {
             if (index == transferCount / 3) {
@@ -120,7 +131,10 @@ final class HttpLoad {
             }
             String accounts = "\"debitAccount\":" + debits[index] + ",\"creditAccount\":" + credits[index];
             sendWrite("transfers", debits[index], accounts, 1, startNanos);
-            if (index % WRITES_PER_READ == 0) {
+            if (index == transferCount - 1) {
+                sendBatch("transfers", startNanos);
+            }
+            if (keyedBatchSize <= 1 && index % WRITES_PER_READ == 0) {
                 recordLatency(readBalance(credits[index]), readMicros, startNanos);
             }
         });
@@ -173,11 +187,45 @@ final class HttpLoad {
         int client = random.nextInt(CLIENT_COUNT);
         int shard = getShard(keyAccount);
         String requestId = clientPrefix + client + ":" + shard + ":1:" + ++sequenceByClientAndShard[client][shard];
-        String body = "{\"requestId\":\"" + requestId + "\"," + accountFields + ",\"amount\":" + amount
-                + ",\"memo\":\"" + MEMO + "\"}";
+        String identity = keyedBatchSize == 0
+                ? "\"requestId\":\"" + requestId
+                : "\"idempotencyKey\":\"" + new UUID(random.nextLong() & ~0x7000L, random.nextLong());
+        String body = "{" + identity + "\"," + accountFields + ",\"amount\":" + amount + ",\"memo\":\"" + MEMO + "\"}";
+        if (keyedBatchSize > 1) {
+            unsentBodies.add(body);
+            if (unsentBodies.size() == keyedBatchSize) {
+                sendBatch(operation, startNanos);
+            }
+            return;
+        }
         CompletableFuture<?> checked = callCluster(client, chooseNode(shard), "/v1/ledger/" + operation, body)
                 .thenAccept(verdict -> checkEqual(requestId, verdict.path("result").asString(""), "ok"));
         recordLatency(checked, writeMicros, startNanos);
+    }
+
+    /** A batch is timed from the intended time of its last write. */
+    private void sendBatch(String operation, long startNanos) {
+        if (!unsentBodies.isEmpty()) {
+            String body = "{\"requests\":[" + String.join(",", unsentBodies) + "]}";
+            unsentBodies.clear();
+            String path = "/v1/ledger/" + operation + "/batch";
+            int nodeIndex = random.nextInt(cluster.nodes().size());
+            recordLatency(postBatch(random.nextInt(CLIENT_COUNT), nodeIndex, path, body), writeMicros, startNanos);
+        }
+    }
+
+    /** Repeats the whole batch while one of its writes has the status 503. */
+    private CompletableFuture<Void> postBatch(int client, int nodeIndex, String path, String body) {
+        return callCluster(client, nodeIndex, path, body).thenCompose(reply -> {
+            for (JsonNode response : reply.get("responses")) {
+                if (response.get("status").intValue() == 503) {
+                    retryCount.incrementAndGet();
+                    return postBatch(client, nodeIndex + 1, path, body);
+                }
+                checkEqual(path, response.get("body").path("result").asString(""), "ok");
+            }
+            return CompletableFuture.completedFuture(null);
+        });
     }
 
     private CompletableFuture<Long> readBalance(long account) {

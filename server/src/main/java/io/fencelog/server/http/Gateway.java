@@ -3,6 +3,7 @@ package io.fencelog.server.http;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
@@ -12,8 +13,6 @@ import io.fencelog.server.service.NodeService;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.DuplexChannel;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +45,7 @@ final class Gateway {
     private final EventLoop eventLoop;
 
     /** Set during {@link #batchCalls}. */
-    private @Nullable List<NodeService.Submission> batch;
+    private @Nullable CallBatch batch;
 
     private int pendingPollCount;
     private boolean hasPipelinedPolls;
@@ -77,7 +76,12 @@ final class Gateway {
     /** Sends {@code request} to the leader of {@code shard}, which answers it with {@code replyType}. */
     <R extends Reply> CompletableFuture<R> call(int shard, Request request, Class<R> replyType) {
         PendingCall call = new PendingCall(shard, request);
-        call.sendAttempt();
+        if (batch == null) {
+            call.startTimer();
+            call.sendAttempt();
+        } else {
+            batch.addRequest(shard, request, call::onReply);
+        }
         return call.result.thenApply(replyType::cast);
     }
 
@@ -111,14 +115,39 @@ final class Gateway {
 
     /** Submits the calls that {@code action} makes together, so that they share entries, messages and fsyncs. */
     <T> T batchCalls(Supplier<T> action) {
-        List<NodeService.Submission> calls = new ArrayList<>();
+        CallBatch calls = new CallBatch();
         batch = calls;
         try {
             return action.get();
         } finally {
             batch = null;
-            service.submitCalls(calls, caller);
+            service.submitCalls(
+                    calls.getCalls().stream().map(this::createSubmission).toList(), caller);
         }
+    }
+
+    /** The requests of {@code call} share the timer of their first attempt. */
+    private NodeService.Submission createSubmission(CallBatch.Call call) {
+        Request request = call.createRequest();
+        if (request instanceof KeyedAppends appends) {
+            // Keeps the validation off the node's loop.
+            appends.findValidIds();
+        }
+        Future<?> timer = eventLoop.schedule(
+                () -> call.distributeReply(createTimeout(call.shard, REPLY_TIMEOUT_MILLIS)),
+                REPLY_TIMEOUT_MILLIS,
+                TimeUnit.MILLISECONDS);
+        Consumer<Reply> onReply = reply -> {
+            timer.cancel(false);
+            call.distributeReply(reply);
+        };
+        return new NodeService.Submission(
+                call.shard, request, reply -> replyQueue.deliverReply(reply, eventLoop, onReply));
+    }
+
+    private static Reply.Failure createTimeout(int shard, long timeoutMillis) {
+        return new Reply.Failure(
+                ErrorCode.UNAVAILABLE, "shard " + shard + " did not answer within " + timeoutMillis + " ms");
     }
 
     private final class PendingCall {
@@ -126,38 +155,39 @@ final class Gateway {
         private final long startMillis = TimeSource.SYSTEM.getMonotonicMillis();
         private final int shard;
         private final Request request;
-        private final Future<?> timeout;
+        private @Nullable Future<?> timeout;
         private boolean retried;
 
         PendingCall(int shard, Request request) {
             this.shard = shard;
             this.request = request;
+        }
+
+        void startTimer() {
             long timeoutMillis = REPLY_TIMEOUT_MILLIS + (request instanceof Request.Read read ? read.waitMillis() : 0);
             timeout = eventLoop.schedule(
-                    () -> result.completeExceptionally(new ApiException(
-                            ErrorCode.UNAVAILABLE,
-                            "shard " + shard + " did not answer within " + timeoutMillis + " ms")),
-                    timeoutMillis,
+                    () -> result.completeExceptionally(ApiException.of(createTimeout(shard, timeoutMillis))),
+                    startMillis + timeoutMillis - TimeSource.SYSTEM.getMonotonicMillis(),
                     TimeUnit.MILLISECONDS);
         }
 
+        /** A retry may run on another thread. */
         void sendAttempt() {
-            Consumer<Reply> callback = reply -> replyQueue.deliverReply(reply, eventLoop, this::onReply);
-            // A retry may run on another thread.
-            if (retried || batch == null) {
-                service.call(shard, request, caller, callback);
-            } else {
-                batch.add(new NodeService.Submission(shard, request, callback));
-            }
+            service.call(shard, request, caller, reply -> replyQueue.deliverReply(reply, eventLoop, this::onReply));
         }
 
         private void onReply(Reply reply) {
             if (reply instanceof Reply.Failure failure && shouldRetry(failure.code())) {
                 retried = true;
+                if (timeout == null) {
+                    startTimer();
+                }
                 retryQueue.add(getSequence(), this::sendAttempt);
                 return;
             }
-            timeout.cancel(false);
+            if (timeout != null) {
+                timeout.cancel(false);
+            }
             if (reply instanceof Reply.Failure failure) {
                 result.completeExceptionally(createException(failure));
             } else {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Reply;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.http.RawHttpConnection.RawResponse;
@@ -66,12 +67,38 @@ class HttpConnectionTest {
                 assertThat(refusal.body()).contains("OVERLOADED", "the batch was not executed");
 
                 unanswered.commitAppend();
-                for (int index = 1; index < BatchRoutes.MAX_REQUESTS; index++) {
-                    node.takeCall().commitAppend();
+                for (int count = unanswered.request().countAppendedRecords(); count < BatchRoutes.MAX_REQUESTS; ) {
+                    Call call = node.takeCall();
+                    count += call.request().countAppendedRecords();
+                    call.commitAppend();
                 }
                 assertThat(first.readResponse().status()).isEqualTo(200);
             }
-            assertThat(node.submissionSizes).containsExactly(BatchRoutes.MAX_REQUESTS, BatchRoutes.MAX_REQUESTS);
+            assertThat(node.submissionSizes).hasSize(2);
+        }
+    }
+
+    @Test
+    void keyedWritesOfABatchShareACallAndOneIsRetriedAlone() throws Exception {
+        String batch = IntStream.range(0, 3)
+                .mapToObj(index -> "{\"idempotencyKey\":\"k%d\",\"account\":1,\"amount\":1}".formatted(index))
+                .collect(Collectors.joining(",", "{\"requests\":[", "]}"));
+        try (StubNodeService node = new StubNodeService(Map.of());
+                RawHttpConnection connection = node.openConnection()) {
+            connection.sendRequest("POST /v1/ledger/deposits/batch", batch);
+            Call shared = node.takeCall();
+            shared.callback()
+                    .accept(new Reply.Parts(List.of(
+                            new Reply.Applied(7, new byte[] {1, 0, 0}),
+                            new Reply.Failure(ErrorCode.LEADER_CHANGED, "retried"),
+                            new Reply.Failure(ErrorCode.KEY_EXPIRED, "refused"))));
+            Call retry = node.takeCall();
+            assertThat(retry.request())
+                    .isSameAs(((KeyedAppends) shared.request()).getAppends().get(1));
+            retry.callback().accept(new Reply.Applied(9, new byte[] {1, 0, 0}));
+
+            assertThat(connection.readResponse().body())
+                    .containsSubsequence("k0", "\"offset\":7", "k1", "\"offset\":9", "KEY_EXPIRED", "k2");
         }
     }
 

@@ -9,6 +9,7 @@ import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
@@ -27,6 +28,7 @@ import io.fencelog.server.service.ServerStatus;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,7 +63,12 @@ final class StubNodeService implements NodeService, AutoCloseable {
 
         /** Answers an append with its sequence number as the offset, and the ledger's "ok" as the result. */
         void commitAppend() {
-            callback.accept(new Reply.Applied(getSequence(), new byte[] {1, 0, 0}));
+            byte[] result = {1, 0, 0};
+            callback.accept(
+                    request instanceof KeyedAppends batch
+                            ? new Reply.Parts(
+                                    Collections.nCopies(batch.getAppends().size(), new Reply.Applied(0, result)))
+                            : new Reply.Applied(getSequence(), result));
         }
 
         void refuseWith(ErrorCode code) {
