@@ -32,10 +32,12 @@ final class CallbackPools {
     private final Map<Integer, Pool> poolsByDepth = new ConcurrentHashMap<>();
 
     private final Thread ioThread;
+    private final Executor outermostExecutor;
 
     /** The tasks that {@code ioThread} adds wait for its next {@link #dispatchTasks}. */
     CallbackPools(Thread ioThread) {
         this.ioThread = ioThread;
+        outermostExecutor = createExecutor(null);
     }
 
     /** Wakes one thread per pool for all tasks of an iteration, since a wakeup costs more than an append. */
@@ -46,6 +48,10 @@ final class CallbackPools {
     /** Returns the executor for the results of a call that the current thread starts. */
     Executor createExecutor() {
         Callback caller = RUNNING_CALLBACK.get();
+        return caller == null ? outermostExecutor : createExecutor(caller);
+    }
+
+    private Executor createExecutor(@Nullable Callback caller) {
         return task -> {
             Callback parent = caller;
             while (parent != null && parent.finished) {

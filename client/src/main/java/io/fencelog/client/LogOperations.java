@@ -130,7 +130,7 @@ public abstract sealed class LogOperations permits FencelogClient, FencelogTrans
     public final CompletableFuture<Outcome> append(
             byte[] key, byte[] payload, String idempotencyKey, long createdAtMillis) {
         KeyId id = KeyId.of(key, idempotencyKey);
-        return KeyedCalls.append(
+        return PendingKeyedAppend.sendAppend(
                 this,
                 id.toRequestId(getShard(key)),
                 KeyedBatch.createAppend(id, key, payload, idempotencyKey, createdAtMillis));

@@ -5,6 +5,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the outcomes of appends that are on their way through the callback executor, so that closing can wait for them. Thread-safe. */
 final class OutcomeDeliveries {
@@ -17,12 +18,17 @@ final class OutcomeDeliveries {
     private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
     private volatile boolean isAwaited;
 
+    /** Most appends have the same executor. */
+    private volatile @Nullable TrackingExecutor latestExecutor;
+
     /** Returns an executor that counts each task until {@code executor} has run it. */
     Executor trackTasks(Executor executor) {
-        return task -> {
-            pendingCount.incrementAndGet();
-            executor.execute(() -> runTask(task));
-        };
+        TrackingExecutor latest = latestExecutor;
+        if (latest == null || !latest.executor.equals(executor)) {
+            latest = new TrackingExecutor(executor);
+            latestExecutor = latest;
+        }
+        return latest;
     }
 
     /**
@@ -66,6 +72,20 @@ final class OutcomeDeliveries {
             if (pendingCount.decrementAndGet() == 0 && isAwaited && pendingCount.get() == 0) {
                 drained.complete(true);
             }
+        }
+    }
+
+    private final class TrackingExecutor implements Executor {
+        final Executor executor;
+
+        TrackingExecutor(Executor executor) {
+            this.executor = executor;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            pendingCount.incrementAndGet();
+            executor.execute(() -> runTask(task));
         }
     }
 }

@@ -40,13 +40,8 @@ final class PendingCall<T> {
 
     /** Like {@link #start}, but never refused for the limit. It is for a caller that has one call at a time. */
     static <T> CompletableFuture<T> startUnlimited(IoLoop loop, BiConsumer<ClientCore, PendingCall<T>> operation) {
-        return startUnlimited(loop, loop.createCallbackExecutor(), operation);
-    }
-
-    static <T> CompletableFuture<T> startUnlimited(
-            IoLoop loop, Executor callbackExecutor, BiConsumer<ClientCore, PendingCall<T>> operation) {
         loop.getPendingCallCount().incrementAndGet();
-        return submit(loop, callbackExecutor, operation);
+        return submit(loop, loop.createCallbackExecutor(), operation);
     }
 
     static IllegalStateException createClosedException() {
