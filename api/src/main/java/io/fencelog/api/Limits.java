@@ -1,6 +1,7 @@
 package io.fencelog.api;
 
 import io.fencelog.api.internal.text.Texts;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Pattern;
 
 /** Size and syntax limits that every interface enforces. */
@@ -77,11 +78,26 @@ public final class Limits {
         }
         for (int index = 0; index < name.length(); index++) {
             char character = name.charAt(index);
-            if (character > 'z' || !(Character.isLetterOrDigit(character) || "._-".indexOf(character) >= 0)) {
+            if (!isNameCharacter(character)) {
                 throw new IllegalArgumentException("%s=\"%s\" has character U+%04X at index %d; expected [A-Za-z0-9._-]"
                         .formatted(field, Texts.replaceControlCharacters(name), (int) character, index));
             }
         }
+    }
+
+    /** As {@link #checkName(String, String)}, for a name inside {@code array}. */
+    public static void checkName(String field, byte[] array, int startIndex, int length) {
+        boolean isValid = length > 0 && length <= MAX_NAME_LENGTH;
+        for (int index = 0; isValid && index < length; index++) {
+            isValid = isNameCharacter(Byte.toUnsignedInt(array[startIndex + index]));
+        }
+        if (!isValid) {
+            checkName(field, new String(array, startIndex, length, StandardCharsets.ISO_8859_1));
+        }
+    }
+
+    private static boolean isNameCharacter(int character) {
+        return character <= 'z' && (Character.isLetterOrDigit(character) || "._-".indexOf(character) >= 0);
     }
 
     /** Returns {@code key}, or throws {@link IllegalArgumentException} unless it is 1 to 255 printable ASCII characters. */

@@ -58,7 +58,15 @@ public final class Accounts {
     }
 
     static boolean hasKey(RecordView record, long account) {
-        return Arrays.equals(record.copyKey(), getKey(account));
+        long remainder = account;
+        int index = record.getKeyLength();
+        do {
+            if (--index < 0 || record.getArray()[record.getKeyIndex() + index] != '0' + remainder % 10) {
+                return false;
+            }
+            remainder /= 10;
+        } while (remainder > 0);
+        return index == 0;
     }
 
     /** Writes {@link #getKey} to the start of {@code key} without allocation, and returns its length. */
@@ -75,6 +83,9 @@ public final class Accounts {
 
     /** Throws {@link IllegalArgumentException} if {@code key} reads as an account's number, but is not its {@link #getKey}. */
     static void checkSpelling(byte[] key) {
+        if (isPlainNumber(key)) {
+            return;
+        }
         String text = new String(key, StandardCharsets.UTF_8);
         long account;
         try {
@@ -90,6 +101,16 @@ public final class Accounts {
 
     static void checkAccount(String field, long account) {
         Limits.checkRange(field, account, 0, Long.MAX_VALUE);
+    }
+
+    /** Returns whether {@code key} has only digits, and no leading zero. */
+    private static boolean isPlainNumber(byte[] key) {
+        for (byte character : key) {
+            if (character < '0' || character > '9') {
+                return false;
+            }
+        }
+        return key.length > 0 && key[0] != '0';
     }
 
     private static int computeChecksum(String digits) {

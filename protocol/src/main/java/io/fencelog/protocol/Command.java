@@ -56,8 +56,11 @@ public sealed interface Command extends Request {
         @Override
         public void checkFields() {
             RecordBatch.checkLayout(batch);
-            RecordBatch records = new RecordBatch().wrap(batch, 0);
-            checkSequences(records.decodeSession(), records.getFirstSequence(), records.getRecordCount());
+            // The request ID of a keyed record is that of its key.
+            if (!KeyedBatch.isKeyed(batch)) {
+                RecordBatch records = new RecordBatch().wrap(batch, 0);
+                checkSequences(records.decodeSession(), records.getFirstSequence(), records.getRecordCount());
+            }
         }
     }
 

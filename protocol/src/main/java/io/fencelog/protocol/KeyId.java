@@ -3,6 +3,7 @@ package io.fencelog.protocol;
 import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.nio.charset.StandardCharsets;
+import java.security.DigestException;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.Comparator;
@@ -24,11 +25,13 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
 
     private static final String TIME_PREFIX = CLIENT_ID + ".";
     private static final Pattern CLIENT_ID_SYNTAX = Pattern.compile("key(\\.[1-9]\\d{12})?");
+    private static final int TIME_DIGITS = 13;
     private static final long FIRST_EPOCH = 800_000_000_000_000_000L;
     private static final int HIGH_BIT_COUNT = 56;
     private static final int LOW_BIT_COUNT = 59;
     private static final long REPLAY_MARKER_BIT = 1L << 62;
     private static final ThreadLocal<MessageDigest> SHA_256 = ThreadLocal.withInitial(KeyId::createDigest);
+    private static final ThreadLocal<byte[]> SHA_256_OUTPUT = ThreadLocal.withInitial(() -> new byte[32]);
     private static final Comparator<KeyId> ORDER = Comparator.comparingLong(KeyId::timeMillis)
             .thenComparingLong(KeyId::highBits)
             .thenComparingLong(KeyId::lowBits);
@@ -42,10 +45,29 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
     static KeyId ofSpelling(byte[] recordKey, String idempotencyKey) {
         Limits.checkRecord(recordKey.length, 0);
         Limits.checkIdempotencyKey(idempotencyKey);
+        byte[] text = idempotencyKey.getBytes(StandardCharsets.US_ASCII);
+        return ofSpelling(recordKey, 0, recordKey.length, text, 0, text.length);
+    }
+
+    /** As {@link #ofSpelling(byte[], String)}, for valid keys inside arrays. */
+    static KeyId ofSpelling(
+            byte[] keyArray, int keyIndex, int keyLength, byte[] textArray, int textIndex, int textLength) {
         MessageDigest digest = SHA_256.get();
-        digest.update((byte) idempotencyKey.length());
-        digest.update(idempotencyKey.getBytes(StandardCharsets.US_ASCII));
-        return ofDigest(KeyTimes.parseTimeMillis(idempotencyKey), digest.digest(recordKey));
+        digest.update((byte) textLength);
+        digest.update(textArray, textIndex, textLength);
+        digest.update(keyArray, keyIndex, keyLength);
+        return ofDigest(KeyTimes.parseTimeMillis(textArray, textIndex, textLength), finishDigest(digest));
+    }
+
+    /** The result is valid until this thread's next call. */
+    private static byte[] finishDigest(MessageDigest digest) {
+        byte[] output = SHA_256_OUTPUT.get();
+        try {
+            digest.digest(output, 0, output.length);
+        } catch (DigestException e) {
+            throw new IllegalStateException("SHA-256 does not fit into length=" + output.length, e);
+        }
+        return output;
     }
 
     /** Returns the ID under which a shard stores that a session's lost request has an orphan. */
@@ -122,6 +144,22 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
     /** Returns the ID of the index entry which says that only a replay may settle this key. No request has such an ID. */
     public KeyId toReplayMarker() {
         return new KeyId(timeMillis, highBits | REPLAY_MARKER_BIT, lowBits);
+    }
+
+    /** Returns whether the header of {@code batch} has this request ID. */
+    boolean isInHeader(RecordBatch batch) {
+        int length = hasTime() ? TIME_PREFIX.length() + TIME_DIGITS : CLIENT_ID.length();
+        if (batch.getClientIdLength() != length || getHighBits(batch) != highBits || getLowBits(batch) != lowBits) {
+            return false;
+        }
+        long remainder = timeMillis;
+        for (int index = length - 1; index >= 0; index--, remainder /= 10) {
+            long expected = index < TIME_PREFIX.length() ? TIME_PREFIX.charAt(index) : '0' + remainder % 10;
+            if (batch.getArray()[batch.getClientIdIndex() + index] != expected) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public SessionId getSession() {

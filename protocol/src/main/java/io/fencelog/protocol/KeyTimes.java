@@ -8,6 +8,7 @@ public final class KeyTimes {
     public static final long NO_TIME = 0;
 
     private static final String UUID_TEMPLATE = "tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx";
+    private static final int UUID_VERSION_INDEX = UUID_TEMPLATE.indexOf('7');
     private static final String ULID_DIGITS = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
     private static final int ULID_LENGTH = 26;
     private static final int ULID_TIME_LENGTH = 10;
@@ -15,12 +16,12 @@ public final class KeyTimes {
     private KeyTimes() {}
 
     /** Returns the time of a UUIDv7 with hyphens or of a ULID, in either letter case, and otherwise {@link #NO_TIME}. */
-    public static long parseTimeMillis(String key) {
+    static long parseTimeMillis(byte[] array, int keyIndex, int keyLength) {
         long timeMillis = NO_TIME;
-        if (key.length() == UUID_TEMPLATE.length()) {
-            timeMillis = parseUuid(key);
-        } else if (key.length() == ULID_LENGTH) {
-            timeMillis = parseUlid(key);
+        if (keyLength == UUID_TEMPLATE.length() && array[keyIndex + UUID_VERSION_INDEX] == '7') {
+            timeMillis = parseUuid(array, keyIndex);
+        } else if (keyLength == ULID_LENGTH) {
+            timeMillis = parseUlid(array, keyIndex);
         }
         return Limits.isKeyTime(timeMillis) ? timeMillis : NO_TIME;
     }
@@ -45,15 +46,15 @@ public final class KeyTimes {
                 .toString();
     }
 
-    private static long parseUuid(String key) {
+    private static long parseUuid(byte[] array, int keyIndex) {
         long timeMillis = 0;
-        for (int index = 0; index < key.length(); index++) {
+        for (int index = 0; index < UUID_TEMPLATE.length(); index++) {
             char expected = UUID_TEMPLATE.charAt(index);
-            int digit = Character.digit(key.charAt(index), 16);
+            int digit = Character.digit(array[keyIndex + index], 16);
             boolean matches = switch (expected) {
                 case 't', 'x' -> digit >= 0;
                 case 'v' -> digit >> 2 == 2;
-                default -> key.charAt(index) == expected;
+                default -> array[keyIndex + index] == expected;
             };
             if (!matches) {
                 return NO_TIME;
@@ -63,10 +64,10 @@ public final class KeyTimes {
         return timeMillis;
     }
 
-    private static long parseUlid(String key) {
+    private static long parseUlid(byte[] array, int keyIndex) {
         long timeMillis = 0;
-        for (int index = 0; index < key.length(); index++) {
-            int digit = ULID_DIGITS.indexOf(Character.toUpperCase(key.charAt(index)));
+        for (int index = 0; index < ULID_LENGTH; index++) {
+            int digit = ULID_DIGITS.indexOf(Character.toUpperCase(array[keyIndex + index]));
             if (digit < 0) {
                 return NO_TIME;
             }

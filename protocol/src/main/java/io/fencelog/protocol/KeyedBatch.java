@@ -1,6 +1,7 @@
 package io.fencelog.protocol;
 
 import io.fencelog.api.Limits;
+import io.fencelog.api.MessageStream;
 import io.fencelog.api.RequestId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -80,11 +81,10 @@ public final class KeyedBatch {
         byte[] clientId = sender.clientId().getBytes(StandardCharsets.US_ASCII);
         int senderIndex = append.batch().length;
         byte[] batch = Arrays.copyOf(append.batch(), senderIndex + SENDER_HEADER_BYTES + clientId.length);
-        ByteBuffer output = LittleEndian.wrap(batch).position(senderIndex);
-        output.put(SENDER_TAG)
-                .putLong(sender.epoch())
-                .put((byte) clientId.length)
-                .put(clientId);
+        batch[senderIndex] = SENDER_TAG;
+        LittleEndian.putLong(batch, senderIndex + SENDER_EPOCH_FIELD, sender.epoch());
+        batch[senderIndex + SENDER_LENGTH_FIELD] = (byte) clientId.length;
+        System.arraycopy(clientId, 0, batch, getSenderClientIdIndex(senderIndex), clientId.length);
         return new Command.Append(batch);
     }
 
@@ -153,7 +153,7 @@ public final class KeyedBatch {
     public static Command.Append normalizeCase(Command.Append append) {
         RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
         batch.next();
-        if (!hasUpperCaseKey(batch)) {
+        if (hasPlainKey(batch)) {
             return append;
         }
         String text = decodeIdempotencyKey(batch);
@@ -181,8 +181,16 @@ public final class KeyedBatch {
             endIndex = checkSender(array, endIndex);
         }
         Limits.checkRange("batch length", array.length, endIndex, endIndex);
-        KeyId id = decodeKey(batch).getId();
-        if (!batch.hasSession(id.getSession()) || batch.getFirstSequence() != id.getSequence()) {
+        KeyId id = hasPlainKey(batch)
+                ? KeyId.ofSpelling(
+                        array,
+                        batch.getKeyIndex(),
+                        batch.getKeyLength(),
+                        array,
+                        lengthIndex + 1,
+                        getIdempotencyKeyLength(batch))
+                : decodeKey(batch).getId();
+        if (!id.isInHeader(batch)) {
             throw new IllegalArgumentException("epoch=" + batch.getEpoch() + " and sequence=" + batch.getFirstSequence()
                     + " are not those of the record's idempotency key");
         }
@@ -195,11 +203,11 @@ public final class KeyedBatch {
         Limits.checkRange("batch length", array.length, clientIdIndex, RecordBatch.MAX_BYTES);
         int endIndex = clientIdIndex + getSenderClientIdLength(array, senderIndex);
         Limits.checkRange("batch length", array.length, endIndex, RecordBatch.MAX_BYTES);
-        SessionId sender = decodeSender(array, senderIndex);
-        Limits.checkName("clientId of the sender", sender.clientId());
-        Limits.checkRange("epoch of the sender", sender.epoch(), 1, RequestId.MAX_NUMBER);
-        if (sender.isKeyed() || sender.isMessageStream()) {
-            throw new IllegalArgumentException("epoch=" + sender.epoch() + " of the sender belongs to no client");
+        Limits.checkName("clientId of the sender", array, clientIdIndex, endIndex - clientIdIndex);
+        long epoch = getSenderEpoch(array, senderIndex);
+        Limits.checkRange("epoch of the sender", epoch, 1, RequestId.MAX_NUMBER);
+        if (KeyId.isKeyEpoch(epoch) || MessageStream.isStreamEpoch(epoch)) {
+            throw new IllegalArgumentException("epoch=" + epoch + " of the sender belongs to no client");
         }
         return endIndex;
     }
@@ -217,15 +225,16 @@ public final class KeyedBatch {
         return batch.getPayloadIndex() + batch.getPayloadLength() + 1 + getIdempotencyKeyLength(batch);
     }
 
-    private static boolean hasUpperCaseKey(RecordBatch batch) {
+    /** Returns whether the idempotency key is valid and has no upper-case letter, so that it needs no decoding. */
+    private static boolean hasPlainKey(RecordBatch batch) {
         byte[] array = batch.getArray();
         int endIndex = getKeyEndIndex(batch);
         for (int index = endIndex - getIdempotencyKeyLength(batch); index < endIndex; index++) {
-            if (array[index] >= 'A' && array[index] <= 'Z') {
-                return true;
+            if (!Limits.isKeyCharacter(array[index]) || (array[index] >= 'A' && array[index] <= 'Z')) {
+                return false;
             }
         }
-        return false;
+        return getIdempotencyKeyLength(batch) > 0;
     }
 
     private static String decodeIdempotencyKey(RecordBatch batch) {

@@ -14,18 +14,15 @@ import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
-import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
+import io.fencelog.replica.serve.KeyReservations.Holder;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
 import io.fencelog.storage.keys.PayloadHash;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -46,7 +43,8 @@ public final class KeyRequests implements LeaderTask {
     private final GrowthFilter growth;
     private final AbsentKeyPolicy losses;
     private final KeyTimeRules times;
-    private final Map<KeyId, Holder> reservations = new LinkedHashMap<>();
+    private final KeyReservations reservations;
+    private final RecordBatch cursor = new RecordBatch();
     private Reply.@Nullable Failure stopFailure;
 
     /** An upper bound of the times of the keys of format 2. */
@@ -65,6 +63,7 @@ public final class KeyRequests implements LeaderTask {
         index = replica.getKeyIndex();
         state = replica.getState();
         this.losses = losses;
+        reservations = new KeyReservations(context.time().getMonotonicNanos());
         times = new KeyTimeRules(replica, context, proposals);
     }
 
@@ -93,8 +92,9 @@ public final class KeyRequests implements LeaderTask {
      * keeps an ended session from logging anything, a stored refusal included.
      */
     public Reply.@Nullable Failure findSenderFence(Command.Append append) {
-        SessionId sender = KeyedBatch.findSender(append);
-        return sender == null ? null : state.findFence(sender);
+        cursor.wrap(append.batch(), 0).next();
+        int senderIndex = KeyedBatch.findSenderIndex(cursor, append.batch().length);
+        return senderIndex == KeyedBatch.NO_SENDER ? null : state.findSenderFence(append.batch(), senderIndex);
     }
 
     /** See {@link KeyTimeRules#findAbsenceRefusal}. It precedes the proposal of every absent key. */
@@ -128,18 +128,18 @@ public final class KeyRequests implements LeaderTask {
     @Override
     public void failAll(Reply.Failure failure) {
         stopFailure = failure;
-        List.copyOf(reservations.values()).forEach(holder -> holder.fail(failure));
+        reservations.failHolders(failure);
     }
 
     /** Returns whether {@code holder} has reserved {@code id}, and must release it or pass it to {@link #continueAppend}. */
     boolean tryReserveKey(KeyId id, Holder holder) {
-        return stopFailure == null && reservations.putIfAbsent(id, holder) == null;
+        return stopFailure == null && reservations.reserveKey(id.lowBits(), holder) == null;
     }
 
     void releaseKey(KeyId id, Holder holder) {
-        reservations.remove(id);
+        reservations.releaseKey(id.lowBits());
         if (!holder.waiters.isEmpty()) {
-            holder.takeWaiters(id).forEach(Attempt::start);
+            holder.takeWaiters(id.lowBits()).forEach(Attempt::start);
         }
     }
 
@@ -147,8 +147,7 @@ public final class KeyRequests implements LeaderTask {
     void continueAppend(Holder holder, Command.Append append, KeyLookup lookup, Consumer<Reply> callback) {
         KeySearch search = KeySearch.ofBatch(append.batch(), state.getKeySpellings());
         Attempt attempt = new Attempt(search, KeyedBatch.normalizeCase(append), null, false, callback);
-        reservations.put(search.id(), attempt);
-        attempt.waiters.addAll(holder.takeWaiters(search.id()));
+        reservations.transferKey(attempt.getLowBits(), holder, attempt);
         attempt.addMissingDigest(lookup);
     }
 
@@ -258,21 +257,6 @@ public final class KeyRequests implements LeaderTask {
         return new RecordVerdict(RecordVerdict.Status.DUPLICATE, settled.offset(), settled.result());
     }
 
-    /** Has reserved one key or several. */
-    abstract static class Holder {
-        /** The attempts that arrived during these reservations. */
-        final List<Attempt> waiters = new ArrayList<>(0);
-
-        /** Releases every key, and answers its request with {@code failure}. It is called once for each key. */
-        abstract void fail(Reply.Failure failure);
-
-        final List<Attempt> takeWaiters(KeyId id) {
-            List<Attempt> taken = new ArrayList<>(0);
-            waiters.removeIf(waiter -> waiter.search.id().equals(id) && taken.add(waiter));
-            return taken;
-        }
-    }
-
     /** One Append or Resolve. */
     final class Attempt extends Holder implements ProposalQueue.Completion {
         private final KeySearch search;
@@ -297,12 +281,16 @@ public final class KeyRequests implements LeaderTask {
             this.callback = callback;
         }
 
+        long getLowBits() {
+            return search.id().lowBits();
+        }
+
         void start() {
             if (stopFailure != null) {
                 callback.accept(stopFailure);
                 return;
             }
-            Holder holder = reservations.putIfAbsent(search.id(), this);
+            Holder holder = reservations.reserveKey(getLowBits(), this);
             if (holder == null) {
                 startLookup();
             } else {
@@ -439,7 +427,7 @@ public final class KeyRequests implements LeaderTask {
         }
 
         private void finish(Reply reply) {
-            reservations.remove(search.id());
+            reservations.releaseKey(getLowBits());
             sendReply(reply);
             waiters.forEach(Attempt::start);
         }

@@ -11,6 +11,7 @@ import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.state.KeySpellings;
 import io.fencelog.replica.state.ShardState;
+import io.fencelog.storage.keys.KeyIndex;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +31,7 @@ public final class KeyedAppendBatches {
     private final ReplicaCore replica;
     private final ReplicaContext context;
     private final ShardState state;
+    private final KeyIndex keyIndex;
     private final RequestValidator validator;
     private final ProposalQueue proposals;
     private final KeyRequests keys;
@@ -56,6 +58,7 @@ public final class KeyedAppendBatches {
         this.losses = losses;
         this.singleAppender = singleAppender;
         state = replica.getState();
+        keyIndex = replica.getKeyIndex();
     }
 
     /** Answers with {@link KeyedAppends#joinReplies} once every append has its reply. */
@@ -84,7 +87,7 @@ public final class KeyedAppendBatches {
         prerequisiteCount++;
     }
 
-    private final class Batch extends KeyRequests.Holder implements ProposalQueue.Completion {
+    private final class Batch extends KeyReservations.Holder implements KeyLookup.Listener, ProposalQueue.Completion {
         private final List<Command.Append> appends;
         private final Consumer<Reply> callback;
 
@@ -138,10 +141,16 @@ public final class KeyedAppendBatches {
 
         private void startLookup(KeyId id, int index) {
             pendingLookupCount++;
-            keys.searchIndex(id, lookup -> {
-                lookups[index] = lookup;
-                finishLookup();
-            });
+            KeyLookup lookup = keyIndex.lookUpKey(id.timeMillis(), id.highBits(), id.lowBits(), this, index);
+            if (lookup != null) {
+                onLookup(index, lookup);
+            }
+        }
+
+        @Override
+        public void onLookup(int index, KeyLookup lookup) {
+            lookups[index] = lookup;
+            finishLookup();
         }
 
         private void finishLookup() {

@@ -15,6 +15,7 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -270,6 +271,13 @@ public final class ShardState {
     /** Returns {@code FENCED} if {@code session} was closed or superseded here, or predates a loss of history; otherwise null. */
     public Reply.@Nullable Failure findFence(SessionId session) {
         return getSessions().findFence(session);
+    }
+
+    /** As {@link #findFence}, for the sender at {@code senderIndex} of a keyed batch. An open session costs no allocation. */
+    public Reply.@Nullable Failure findSenderFence(byte[] batch, int senderIndex) {
+        return getSessions().hasSenderEnded(batch, senderIndex)
+                ? findFence(KeyedBatch.decodeSender(batch, senderIndex))
+                : null;
     }
 
     /** Returns why a reader whose last page had {@code generation} cannot continue at {@code offset}, or null. */
