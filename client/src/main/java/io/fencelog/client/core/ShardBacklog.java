@@ -18,6 +18,9 @@ public final class ShardBacklog {
     /** It also ends after this many periods without a refusal. */
     private static final int RELIEF_PERIOD_COUNT = 4;
 
+    /** A rate below this share of a recent one shows a fault, unless the load exceeds that recent rate by the inverse. */
+    private static final double SLOWDOWN_RATIO = 0.75;
+
     private final ClientOptions options;
     private final AtomicInteger pendingCount = new AtomicInteger();
     private final AtomicInteger periodRefusedCount = new AtomicInteger();
@@ -34,6 +37,10 @@ public final class ShardBacklog {
 
     private double answeredPerMilli;
     private double offeredPerMilli;
+    /** The highest {@link #answeredPerMilli}. It expires one deadline after the last rate near it. */
+    private double peakPerMilli;
+
+    private long peakEndMillis;
     private long silentMillis;
     private int periodsWithoutRefusal;
     private long graceEndMillis = Long.MIN_VALUE;
@@ -99,6 +106,10 @@ public final class ShardBacklog {
         if (periodAnsweredCount > 0) {
             answeredPerMilli += weight * ((double) periodAnsweredCount / durationMillis - answeredPerMilli);
         }
+        if (answeredPerMilli >= SLOWDOWN_RATIO * peakPerMilli || nowMillis >= peakEndMillis) {
+            peakPerMilli = nowMillis >= peakEndMillis ? answeredPerMilli : Math.max(peakPerMilli, answeredPerMilli);
+            peakEndMillis = nowMillis + options.deadlineMillis();
+        }
         silentMillis = isSaturated && periodAnsweredCount == 0 ? silentMillis + durationMillis : 0;
         if (2 * silentMillis >= options.getOverloadWaitMillis()) {
             startGracePeriod(nowMillis);
@@ -118,6 +129,7 @@ public final class ShardBacklog {
                 && isSaturated
                 && silentMillis == 0
                 && nowMillis >= graceEndMillis
+                && !hasSlowedDown()
                 && offeredPerMilli > answeredPerMilli
                 && periodStartCount - inFlightCount > answeredPerMilli * options.getOverloadWaitMillis()) {
             periodsWithoutRefusal = 0;
@@ -128,6 +140,11 @@ public final class ShardBacklog {
     /** Leaves room for the unsent appends that the shard answers in one period. */
     void updateLimit() {
         maxPendingCount = inFlightCount + (int) Math.ceil(answeredPerMilli * options.getBacklogPeriodMillis());
+    }
+
+    /** Returns whether the backlog comes from a fall of the shard's rate, as after a rise of its round trip, and not from more load. */
+    private boolean hasSlowedDown() {
+        return answeredPerMilli < SLOWDOWN_RATIO * peakPerMilli && SLOWDOWN_RATIO * offeredPerMilli < peakPerMilli;
     }
 
     /** After an outage, the shard gets one deadline to warm up and to drain what the outage has left. */

@@ -117,6 +117,30 @@ class OverloadTest {
     }
 
     @Test
+    void risingRoundTripCausesNoRefusalWhileTheWindowGrows() {
+        runLoad(2, () -> CAPACITY / 2);
+        roundTripMillis = 500;
+        for (int tickCount : new int[] {10, 15, 20, 30, 50, 200}) {
+            grantWindow(tickCount);
+            runLoad(1, () -> CAPACITY / 2);
+        }
+        runLoad(6, () -> CAPACITY / 2);
+        assertThat(refusedCount).isZero();
+        assertThat(waitsMillis).anyMatch(wait -> wait > TIMEOUT_MILLIS);
+        assertThat(waitsMillis.get(waitsMillis.size() - 1)).isLessThan(600);
+    }
+
+    @Test
+    void lastingFallOfTheCapacityIsRefusedAfterOneDeadline() {
+        runLoad(2, () -> CAPACITY * 2 / 3);
+        capacity = CAPACITY / 3;
+        runLoad(9, () -> CAPACITY * 2 / 3);
+        assertThat(refusedCount).isZero();
+        runLoad(3, () -> CAPACITY * 2 / 3);
+        assertThat(refusedCount).isPositive();
+    }
+
+    @Test
     void overloadAfterAnOutageIsRefusedAfterOneDeadline() {
         capacity = 0;
         runLoad(2, () -> 2 * CAPACITY);
