@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
 - [A keyed append names its sender](keyed-sender.md)
+- [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)

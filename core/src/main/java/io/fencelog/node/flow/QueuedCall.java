@@ -1,5 +1,6 @@
 package io.fencelog.node.flow;
 
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.core.StageTimer;
@@ -7,6 +8,9 @@ import java.util.function.Consumer;
 
 /** A call from its arrival to its reply, which passes through it. */
 final class QueuedCall implements Consumer<Reply> {
+    /** The objects of each append in a batch, which can exceed its payload. */
+    private static final int APPEND_BYTES = 80;
+
     final CallQueue queue;
     final Message.Call message;
 
@@ -34,7 +38,8 @@ final class QueuedCall implements Consumer<Reply> {
         this.costBytes = costBytes;
         this.arrivalIndex = arrivalIndex;
         this.arrivalMillis = arrivalMillis;
-        payloadBytes = message.request().getPayloadBytes();
+        payloadBytes = message.request().getPayloadBytes()
+                + (message.request() instanceof KeyedAppends batch ? batch.getAppends().size() * APPEND_BYTES : 0);
     }
 
     @Override
