@@ -76,10 +76,11 @@ public final class Backlogs {
             maxTotalCount = Math.max(maxTotalCount, totalCount);
             growthPeriodCount++;
         }
-        overloaded.clear();
+        boolean isAnyOverloaded = !overloaded.isEmpty();
+overloaded.clear();
         for (ShardBacklog backlog : backlogsByShard.values()) {
             if (growthPeriodCount >= MIN_GROWTH_PERIOD_COUNT) {
-                backlog.detectOverload(nowMillis);
+                backlog.detectOverload(nowMillis, isAnyOverloaded);
             }
             if (backlog.isOverloaded()) {
                 overloaded.add(backlog);

@@ -35,7 +35,8 @@ public final class ShardBacklog {
     /** Whether the shard answered less in the last period than was pending at its start. Its rate was then its capacity. */
     private boolean isSaturated;
 
-    private double answeredPerMilli;
+    private long saturatedMillis;
+private double answeredPerMilli;
     private double offeredPerMilli;
     /** The highest {@link #answeredPerMilli}. It expires one deadline after the last rate near it. */
     private double peakPerMilli;
@@ -103,6 +104,7 @@ public final class ShardBacklog {
         double offeredCount = Math.max(0, endCount - periodStartCount + periodAnsweredCount) + (double) refusedCount;
         offeredPerMilli += weight * (offeredCount / durationMillis - offeredPerMilli);
         isSaturated = periodAnsweredCount < periodStartCount;
+saturatedMillis = isSaturated ? saturatedMillis + durationMillis : 0;
         if (periodAnsweredCount > 0) {
             answeredPerMilli += weight * ((double) periodAnsweredCount / durationMillis - answeredPerMilli);
         }
@@ -123,15 +125,21 @@ public final class ShardBacklog {
         return refusedCount;
     }
 
-    /** Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends. */
-    void detectOverload(long nowMillis) {
+    /**
+ * Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends.
+ *
+ * @param isOtherOverloaded if so, a lasting backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
+ */
+void detectOverload(long nowMillis, boolean isOtherOverloaded) {
+boolean isLasting = isOtherOverloaded && saturatedMillis >= options.getOverloadWaitMillis();
+long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getOverloadWaitMillis();
         if (!isOverloaded()
                 && isSaturated
                 && silentMillis == 0
                 && nowMillis >= graceEndMillis
-                && !hasSlowedDown()
+                && (isLasting || !hasSlowedDown())
                 && offeredPerMilli > answeredPerMilli
-                && periodStartCount - inFlightCount > answeredPerMilli * options.getOverloadWaitMillis()) {
+                && periodStartCount - inFlightCount > answeredPerMilli * maxWaitMillis) {
             periodsWithoutRefusal = 0;
             updateLimit();
         }

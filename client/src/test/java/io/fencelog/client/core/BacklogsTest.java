@@ -1,0 +1,59 @@
+package io.fencelog.client.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Two shards that each answer {@link #CAPACITY} appends per tick. Rates are per tick. */
+class BacklogsTest {
+    private static final int CAPACITY = 100;
+    private static final int TICKS_PER_SECOND = 1000 / ClientCore.TICK_MILLIS;
+
+    private final Backlogs backlogs = new Backlogs(ClientOptions.DEFAULT, 0);
+    private final int[] refusedCounts = new int[2];
+    private final int[] maxPendingCounts = new int[2];
+    private long nowMillis;
+
+    @Test
+    void slightOverloadBesideAHeavyOneIsRefusedBeforeItsAppendsAreLate() {
+        runLoad(30, 2 * CAPACITY, CAPACITY * 11 / 10);
+        assertThat(backlogs.listOverloadedShards()).containsExactly(0, 1);
+        assertThat(maxPendingCounts[1]).isLessThan(CAPACITY * TICKS_PER_SECOND);
+    }
+
+    @Test
+    void shortBurstBesideAnOverloadIsNotRefused() {
+        runLoad(5, 2 * CAPACITY, CAPACITY / 2);
+        runLoad(1, 2 * CAPACITY, CAPACITY * 5 / 2);
+        runLoad(5, 2 * CAPACITY, CAPACITY / 2);
+        assertThat(refusedCounts[0]).isPositive();
+        assertThat(refusedCounts[1]).isZero();
+    }
+
+    private void runLoad(int durationSeconds, int... rates) {
+        for (int tick = 0; tick < durationSeconds * TICKS_PER_SECOND; tick++) {
+            for (int shard = 0; shard < rates.length; shard++) {
+                runTick(shard, rates[shard]);
+            }
+            nowMillis += ClientCore.TICK_MILLIS;
+            backlogs.tick(nowMillis);
+        }
+    }
+
+    private void runTick(int shard, int rate) {
+        ShardBacklog backlog = backlogs.getBacklog(shard);
+        for (int index = 0; index < rate; index++) {
+            if (backlog.isFull()) {
+                backlog.addRefusal();
+                refusedCounts[shard]++;
+            } else {
+                backlog.addAppend();
+            }
+        }
+        maxPendingCounts[shard] = Math.max(maxPendingCounts[shard], backlog.getPendingCount());
+        for (int index = Math.min(CAPACITY, backlog.getPendingCount()); index > 0; index--) {
+            backlog.removeAppend();
+            backlog.addAnsweredRecords(1);
+        }
+    }
+}
