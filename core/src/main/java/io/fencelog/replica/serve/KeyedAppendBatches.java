@@ -130,7 +130,7 @@ public final class KeyedAppendBatches {
                     singleAppender.accept(append, createCallback(index));
                 }
             }
-            replica.getKeyIndex().prefetchKeys(reservedIds);
+            keyIndex.prefetchKeys(reservedIds);
             for (int index = 0; index < ids.length; index++) {
                 KeyId id = reservedIds[index];
                 if (id != null) {
