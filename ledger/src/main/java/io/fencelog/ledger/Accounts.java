@@ -59,9 +59,10 @@ public final class Accounts {
 
     static boolean hasKey(RecordView record, long account) {
         long remainder = account;
-        int index = record.getKeyLength();
+        byte[] key = record.copyKey();
+        int index = key.length;
         do {
-            if (--index < 0 || record.getArray()[record.getKeyIndex() + index] != '0' + remainder % 10) {
+            if (--index < 0 || key[index] != '0' + remainder % 10) {
                 return false;
             }
             remainder /= 10;
