@@ -77,7 +77,7 @@ public final class Backlogs {
             growthPeriodCount++;
         }
         boolean isAnyOverloaded = !overloaded.isEmpty();
-overloaded.clear();
+        overloaded.clear();
         for (ShardBacklog backlog : backlogsByShard.values()) {
             if (growthPeriodCount >= MIN_GROWTH_PERIOD_COUNT) {
                 backlog.detectOverload(nowMillis, isAnyOverloaded);

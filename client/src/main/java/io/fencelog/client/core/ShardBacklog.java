@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class ShardBacklog {
     private static final int NO_LIMIT = Integer.MAX_VALUE;
+    private static final long NO_SLOWDOWN = Long.MIN_VALUE;
 
     /** The weight of the latest period in a mean rate. */
     private static final double PERIOD_WEIGHT = 0.25;
@@ -36,12 +37,15 @@ public final class ShardBacklog {
     private boolean isSaturated;
 
     private long saturatedMillis;
-private double answeredPerMilli;
+    private double answeredPerMilli;
     private double offeredPerMilli;
     /** The highest {@link #answeredPerMilli}. It expires one deadline after the last rate near it. */
     private double peakPerMilli;
 
     private long peakEndMillis;
+
+    /** One deadline after the rate first fell below the peak since the shard became saturated. */
+    private long slowdownEndMillis = NO_SLOWDOWN;
     private long silentMillis;
     private int periodsWithoutRefusal;
     private long graceEndMillis = Long.MIN_VALUE;
@@ -104,14 +108,11 @@ private double answeredPerMilli;
         double offeredCount = Math.max(0, endCount - periodStartCount + periodAnsweredCount) + (double) refusedCount;
         offeredPerMilli += weight * (offeredCount / durationMillis - offeredPerMilli);
         isSaturated = periodAnsweredCount < periodStartCount;
-saturatedMillis = isSaturated ? saturatedMillis + durationMillis : 0;
+        saturatedMillis = isSaturated ? saturatedMillis + durationMillis : 0;
         if (periodAnsweredCount > 0) {
             answeredPerMilli += weight * ((double) periodAnsweredCount / durationMillis - answeredPerMilli);
         }
-        if (answeredPerMilli >= SLOWDOWN_RATIO * peakPerMilli || nowMillis >= peakEndMillis) {
-            peakPerMilli = nowMillis >= peakEndMillis ? answeredPerMilli : Math.max(peakPerMilli, answeredPerMilli);
-            peakEndMillis = nowMillis + options.deadlineMillis();
-        }
+        updatePeak(nowMillis);
         silentMillis = isSaturated && periodAnsweredCount == 0 ? silentMillis + durationMillis : 0;
         if (2 * silentMillis >= options.getOverloadWaitMillis()) {
             startGracePeriod(nowMillis);
@@ -126,18 +127,18 @@ saturatedMillis = isSaturated ? saturatedMillis + durationMillis : 0;
     }
 
     /**
- * Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends.
- *
- * @param isOtherOverloaded if so, a lasting backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
- */
-void detectOverload(long nowMillis, boolean isOtherOverloaded) {
-boolean isLasting = isOtherOverloaded && saturatedMillis >= options.getOverloadWaitMillis();
-long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getOverloadWaitMillis();
+     * Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends.
+     *
+     * @param isOtherOverloaded if so, a lasting backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
+     */
+    void detectOverload(long nowMillis, boolean isOtherOverloaded) {
+        boolean isLasting = isOtherOverloaded && saturatedMillis >= options.getOverloadWaitMillis();
+        long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getOverloadWaitMillis();
         if (!isOverloaded()
                 && isSaturated
                 && silentMillis == 0
                 && nowMillis >= graceEndMillis
-                && (isLasting || !hasSlowedDown())
+                && (isLasting || !hasSlowedDown(nowMillis))
                 && offeredPerMilli > answeredPerMilli
                 && periodStartCount - inFlightCount > answeredPerMilli * maxWaitMillis) {
             periodsWithoutRefusal = 0;
@@ -151,8 +152,21 @@ long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getO
     }
 
     /** Returns whether the backlog comes from a fall of the shard's rate, as after a rise of its round trip, and not from more load. */
-    private boolean hasSlowedDown() {
-        return answeredPerMilli < SLOWDOWN_RATIO * peakPerMilli && SLOWDOWN_RATIO * offeredPerMilli < peakPerMilli;
+    private boolean hasSlowedDown(long nowMillis) {
+        return nowMillis < slowdownEndMillis && SLOWDOWN_RATIO * offeredPerMilli < peakPerMilli;
+    }
+
+    private void updatePeak(long nowMillis) {
+        boolean isNearPeak = answeredPerMilli >= SLOWDOWN_RATIO * peakPerMilli;
+        if (!isSaturated) {
+            slowdownEndMillis = NO_SLOWDOWN;
+        } else if (!isNearPeak && slowdownEndMillis == NO_SLOWDOWN) {
+            slowdownEndMillis = peakEndMillis;
+        }
+        if (isNearPeak || nowMillis >= peakEndMillis) {
+            peakPerMilli = isNearPeak ? Math.max(peakPerMilli, answeredPerMilli) : answeredPerMilli;
+            peakEndMillis = nowMillis + options.deadlineMillis();
+        }
     }
 
     /** After an outage, the shard gets one deadline to warm up and to drain what the outage has left. */

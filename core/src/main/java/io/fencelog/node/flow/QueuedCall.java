@@ -39,7 +39,9 @@ final class QueuedCall implements Consumer<Reply> {
         this.arrivalIndex = arrivalIndex;
         this.arrivalMillis = arrivalMillis;
         payloadBytes = message.request().getPayloadBytes()
-                + (message.request() instanceof KeyedAppends batch ? batch.getAppends().size() * APPEND_BYTES : 0);
+                + (message.request() instanceof KeyedAppends batch
+                        ? batch.getAppends().size() * APPEND_BYTES
+                        : 0);
     }
 
     @Override

@@ -160,7 +160,13 @@ record Settlement(
     private static void putScope(ObjectNode json, @Nullable KeyScope scope) {
         if (scope != null) {
             // A POJO node would look up a serializer for each field.
-scope.createFields().forEach((name, value) -> { if (value instanceof Long number) { json.put(name, number); } else { json.put(name, (String) value); } });
+            scope.createFields().forEach((name, value) -> {
+                if (value instanceof Long number) {
+                    json.put(name, number);
+                } else {
+                    json.put(name, (String) value);
+                }
+            });
         }
     }
 

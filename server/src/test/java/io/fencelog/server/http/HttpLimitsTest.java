@@ -272,7 +272,10 @@ class HttpLimitsTest {
                         .mapToObj(index -> "{\"idempotencyKey\":\"k%d\",\"account\":1,\"amount\":1}".formatted(index))
                         .collect(Collectors.joining(",", "{\"requests\":[", "]}")));
         List<Call> calls = new ArrayList<>();
-        while (calls.size() < BATCH_SIZE) {
+        while (calls.stream()
+                        .mapToInt(call -> call.request().countAppendedRecords())
+                        .sum()
+                < BATCH_SIZE) {
             calls.add(node.takeCall());
         }
         return calls;
