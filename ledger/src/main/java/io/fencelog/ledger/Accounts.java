@@ -58,16 +58,8 @@ public final class Accounts {
     }
 
     static boolean hasKey(RecordView record, long account) {
-        long remainder = account;
-        byte[] key = record.copyKey();
-        int index = key.length;
-        do {
-            if (--index < 0 || key[index] != '0' + remainder % 10) {
-                return false;
-            }
-            remainder /= 10;
-        } while (remainder > 0);
-        return index == 0;
+        checkAccount("account", account);
+        return parseKey(record.getArray(), record.getKeyIndex(), record.getKeyLength()) == account;
     }
 
     /** Writes {@link #getKey} to the start of {@code key} without allocation, and returns its length. */
@@ -84,7 +76,7 @@ public final class Accounts {
 
     /** Throws {@link IllegalArgumentException} if {@code key} reads as an account's number, but is not its {@link #getKey}. */
     static void checkSpelling(byte[] key) {
-        if (isPlainNumber(key)) {
+        if (parseKey(key, 0, key.length) >= 0) {
             return;
         }
         String text = new String(key, StandardCharsets.UTF_8);
@@ -94,7 +86,7 @@ public final class Accounts {
         } catch (NumberFormatException notAnAccount) {
             return;
         }
-        if (account >= 0 && !Arrays.equals(key, getKey(account))) {
+        if (account >= 0) {
             throw new IllegalArgumentException("key=\"%s\" is not the record key of account=%d; expected key=%d"
                     .formatted(text, account, account));
         }
@@ -104,14 +96,20 @@ public final class Accounts {
         Limits.checkRange(field, account, 0, Long.MAX_VALUE);
     }
 
-    /** Returns whether {@code key} has only digits, and no leading zero. */
-    private static boolean isPlainNumber(byte[] key) {
-        for (byte character : key) {
-            if (character < '0' || character > '9') {
-                return false;
-            }
+    /** Returns the account whose {@link #getKey} is the given range, or a negative number. 19 digits overflow only into the sign. */
+    private static long parseKey(byte[] array, int startIndex, int length) {
+        if (length == 0 || length > MAX_DIGITS || (length > 1 && array[startIndex] == '0')) {
+            return -1;
         }
-        return key.length > 0 && key[0] != '0';
+        long account = 0;
+        for (int index = startIndex; index < startIndex + length; index++) {
+            int digit = array[index] - '0';
+            if (digit < 0 || digit > 9) {
+                return -1;
+            }
+            account = account * 10 + digit;
+        }
+        return account;
     }
 
     private static int computeChecksum(String digits) {
