@@ -38,12 +38,39 @@ The median goodput is 92% and 91% of the median commit rate without the limit, a
 **Recovery missed its goal of 1 s in four of six runs.** Admitted transfers had a p99 of 1.2 to 3.5 s. In a run on slower nodes, they spent a median of 190 ms in the client and 640 ms in the node's window, half of that in its queue.
 So the next step is a window that holds less than half a second of the node's rate.
 
+## A slowdown is no overload
+
+A round trip that rises to 1.8 s lowers a shard's rate until the node's window has grown. In one full-size run of `chaos paused-leader` on 11 processors, the client therefore refused
+four bursts of 17,500 transfers. Across regions it refused a load below the capacity.
+
+| Option | Verdict |
+| --- | --- |
+| Exempt a shard whose round trip rises | Not built: every overload raises it too |
+| Exempt it while its window grows | Not built: a window is per node, and also grows in the first second of an overload |
+| Exempt it while its rate is a quarter below its recent peak | Built first. The exemption ended as the rate recovered, with the whole backlog still queued, and `OverloadTest` counted 1,000 refusals |
+| **Exempt it for one deadline from that fall**, unless the load exceeds the peak by a third | Chosen. It is not renewed while the shard stays saturated, so a lasting loss of capacity is refused after 10 s |
+
+Only `OverloadTest` shows this rule's effect. The two runs above were not repeated with it.
+
+## The other shards
+
+With many shards, the slowest 1% stayed late for the whole overload. **The wrong guess was the node's window:** admitted transfers spent a median of 355 ms there, and 860 at p99, but 3.1 s at p99 in the client.
+The hottest shard had the longest wait of only 2.3 s, since its limit began at once. Each slightly overloaded shard took many seconds to queue 2 s of work, and one of the 40 was always near that.
+
+So once a shard is overloaded, another needs only to have been saturated for 2 s, with more than 250 ms unsent. A burst of 1 s beside an overload still passes (`BacklogsTest`).
+
+Five nodes with the optimizing compiler shared 6 processors of a busy machine. `bench` offered 40,000 keyed transfers per second, 250,000 for 20 s, and 40,000 again. Each row is **one run**, with [batches](keyed-batches.md).
+
+| | commits/s during the 20 s | of those, later than 2 s | median of each second's p99 | seconds to recover |
+| --- | --- | --- | --- | --- |
+| each shard by itself | 149,000 | 387,000, or 13% | 2.9 s | 2 |
+| with this rule | 147,000 | 35,000, or 1.2% | 1.1 s | 1 |
+
+In the last four seconds of the second run, the commit rate fell by a third, probably through the machine's other load, and the longest wait rose to 3.8 s.
+
 ## What it does not do
 
 An overload differs from a burst only after about 2 s, and the backlog of those seconds is served first. The longest waits above are those of that backlog, during which its shard admits nothing. In a run at four times the capacity, it lasted 10 s.
 A limit of one deadline's work from the start would shorten that. It was not built, because the first rates of a cold process are too low to refuse on.
-
-**Open:** a round trip that rises to 1.8 s lowers a shard's rate until the node's window has grown, and that looks like an overload. In one full-size run of `chaos paused-leader` on 11 processors, the client therefore refused
-four bursts of 17,500 transfers, and the scenario missed its 50,000 uncommitted records. An attempt without a refusal missed them too, so the node's budget is a second cause. A rising round trip should start the same exemption as an outage.
 
 HTTP has its own [limits](../docs/http-api.md#batches). Reads, lookups and Resolves are bounded only by their number. The clients of one transport share a shard's limit, in order of arrival.

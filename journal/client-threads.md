@@ -28,11 +28,11 @@ The rest is flat, as [before](client-backlog.md#the-cost-of-a-transfer). No savi
 So one `FencelogClient` still uses one thread, and so does one hot shard. Each thread adds a connection to each node, with a window of its own, so the default stays 1.
 `close` blocks on no I/O thread of its transport: two callbacks that closed it at once would wait for each other.
 
-The rate of several threads against one, and the gain of the linked list, were **not measured**. `TransportBenchmark` takes the number of threads as its last argument.
+[A later entry](keyed-batches.md#the-client-alone) has the rate of several threads. The gain of the linked list was not measured. `TransportBenchmark` takes the number of threads as its last argument.
 
 ## Batches of keyed calls: not built
 
-The plan was one call for all keyed appends of a shard and iteration. A profile of three event loops at 80,000 keyed transfers per second, with the optimizing compiler and 6,663 samples, bounds its gain:
+They were [built later](keyed-batches.md). The plan was one call for all keyed appends of a shard and iteration. A profile of three event loops at 80,000 keyed transfers per second, with the optimizing compiler and 6,663 samples, bounds its gain:
 
 | share of the loop | work | a batch would save |
 | --- | --- | --- |

@@ -58,3 +58,17 @@ apply and credits took 14 to 15 µs, and sockets 13 to 14. Validation of a batch
 What remains is flat, and mostly cache misses: no method takes over 0.2 µs. Each record still has its array, its `KeyId` and its `Reply.Applied`.
 
 **Wrong guess:** that a table of primitives would remove the cost of reservations. It removed their garbage, but inserting and removing still take 0.3 µs, since a commit lies between them.
+
+## The client alone
+
+`TransportBenchmark 64 10000 direct keys 16 THREADS` keeps 10,000 keyed appends of 64 clients in flight to a mock node. The builds alternated three times on a virtual machine with 32 cores, whose host withheld much
+processor time. The four rows ran side by side on separate processors. Cells are thousands of appends per second, the median of a run's last five seconds.
+
+| I/O threads | before | with batches |
+| --- | --- | --- |
+| 1 | 267, 228, 267 | 672, 671, 555 |
+| 1, with the default pool for callbacks | 237, 222, 293 | 710, 649, 544 |
+| 2 | 457, 369, 521 | 1,094, 1,102, 947 |
+| 4 | 880, 834, 906 | 1,883, 1,978, 1,500 |
+
+The same machine ran `capacity-keys --rate 200000` with 125 to 414 s of steal time per run. Both builds had a p99 of over 2 s there, so those runs decide nothing.

@@ -46,6 +46,7 @@ public final class ShardBacklog {
 
     /** One deadline after the rate first fell below the peak since the shard became saturated. */
     private long slowdownEndMillis = NO_SLOWDOWN;
+
     private long silentMillis;
     private int periodsWithoutRefusal;
     private long graceEndMillis = Long.MIN_VALUE;
