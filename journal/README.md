@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
 - [A keyed append names its sender](keyed-sender.md)
+- [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
