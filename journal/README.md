@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
 - [A keyed append names its sender](keyed-sender.md)
+- [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
@@ -28,6 +29,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
 - [Leaders follow the backlog](leaders-follow-backlog.md)
+- [Leaders in a preferred zone](preferred-leader-zone.md)
+- [The loss and the return of a region](region-loss-and-return.md)
 - [Write availability under overlapping faults](write-availability.md)
 - [Acknowledgements of an earlier boot](stale-acknowledgements.md)
 - [Counting time constants](time-constants.md)

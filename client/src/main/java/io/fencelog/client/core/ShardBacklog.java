@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class ShardBacklog {
     private static final int NO_LIMIT = Integer.MAX_VALUE;
+    private static final long NO_SLOWDOWN = Long.MIN_VALUE;
 
     /** The weight of the latest period in a mean rate. */
     private static final double PERIOD_WEIGHT = 0.25;
@@ -17,6 +18,9 @@ public final class ShardBacklog {
 
     /** It also ends after this many periods without a refusal. */
     private static final int RELIEF_PERIOD_COUNT = 4;
+
+    /** A rate below this share of a recent one shows a fault, unless the load exceeds that recent rate by the inverse. */
+    private static final double SLOWDOWN_RATIO = 0.75;
 
     private final ClientOptions options;
     private final AtomicInteger pendingCount = new AtomicInteger();
@@ -32,8 +36,17 @@ public final class ShardBacklog {
     /** Whether the shard answered less in the last period than was pending at its start. Its rate was then its capacity. */
     private boolean isSaturated;
 
+    private long saturatedMillis;
     private double answeredPerMilli;
     private double offeredPerMilli;
+    /** The highest {@link #answeredPerMilli}. It expires one deadline after the last rate near it. */
+    private double peakPerMilli;
+
+    private long peakEndMillis;
+
+    /** One deadline after the rate first fell below the peak since the shard became saturated. */
+    private long slowdownEndMillis = NO_SLOWDOWN;
+
     private long silentMillis;
     private int periodsWithoutRefusal;
     private long graceEndMillis = Long.MIN_VALUE;
@@ -96,9 +109,11 @@ public final class ShardBacklog {
         double offeredCount = Math.max(0, endCount - periodStartCount + periodAnsweredCount) + (double) refusedCount;
         offeredPerMilli += weight * (offeredCount / durationMillis - offeredPerMilli);
         isSaturated = periodAnsweredCount < periodStartCount;
+        saturatedMillis = isSaturated ? saturatedMillis + durationMillis : 0;
         if (periodAnsweredCount > 0) {
             answeredPerMilli += weight * ((double) periodAnsweredCount / durationMillis - answeredPerMilli);
         }
+        updatePeak(nowMillis);
         silentMillis = isSaturated && periodAnsweredCount == 0 ? silentMillis + durationMillis : 0;
         if (2 * silentMillis >= options.getOverloadWaitMillis()) {
             startGracePeriod(nowMillis);
@@ -112,14 +127,21 @@ public final class ShardBacklog {
         return refusedCount;
     }
 
-    /** Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends. */
-    void detectOverload(long nowMillis) {
+    /**
+     * Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends.
+     *
+     * @param isOtherOverloaded if so, a lasting backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
+     */
+    void detectOverload(long nowMillis, boolean isOtherOverloaded) {
+        boolean isLasting = isOtherOverloaded && saturatedMillis >= options.getOverloadWaitMillis();
+        long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getOverloadWaitMillis();
         if (!isOverloaded()
                 && isSaturated
                 && silentMillis == 0
                 && nowMillis >= graceEndMillis
+                && (isLasting || !hasSlowedDown(nowMillis))
                 && offeredPerMilli > answeredPerMilli
-                && periodStartCount - inFlightCount > answeredPerMilli * options.getOverloadWaitMillis()) {
+                && periodStartCount - inFlightCount > answeredPerMilli * maxWaitMillis) {
             periodsWithoutRefusal = 0;
             updateLimit();
         }
@@ -128,6 +150,24 @@ public final class ShardBacklog {
     /** Leaves room for the unsent appends that the shard answers in one period. */
     void updateLimit() {
         maxPendingCount = inFlightCount + (int) Math.ceil(answeredPerMilli * options.getBacklogPeriodMillis());
+    }
+
+    /** Returns whether the backlog comes from a fall of the shard's rate, as after a rise of its round trip, and not from more load. */
+    private boolean hasSlowedDown(long nowMillis) {
+        return nowMillis < slowdownEndMillis && SLOWDOWN_RATIO * offeredPerMilli < peakPerMilli;
+    }
+
+    private void updatePeak(long nowMillis) {
+        boolean isNearPeak = answeredPerMilli >= SLOWDOWN_RATIO * peakPerMilli;
+        if (!isSaturated) {
+            slowdownEndMillis = NO_SLOWDOWN;
+        } else if (!isNearPeak && slowdownEndMillis == NO_SLOWDOWN) {
+            slowdownEndMillis = peakEndMillis;
+        }
+        if (isNearPeak || nowMillis >= peakEndMillis) {
+            peakPerMilli = isNearPeak ? Math.max(peakPerMilli, answeredPerMilli) : answeredPerMilli;
+            peakEndMillis = nowMillis + options.deadlineMillis();
+        }
     }
 
     /** After an outage, the shard gets one deadline to warm up and to drain what the outage has left. */
