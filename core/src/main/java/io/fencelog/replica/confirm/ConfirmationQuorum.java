@@ -4,9 +4,8 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.raft.Leadership;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.function.IntPredicate;
+import org.agrona.collections.IntHashSet;
 
 /**
  * Decides whether the voters that have computed the same output suffice to release it: a majority, with two states that were
@@ -15,7 +14,7 @@ import java.util.function.IntPredicate;
 final class ConfirmationQuorum {
     private final ReplicaCore replica;
     private final ReplicaContext context;
-    private final Set<Integer> copiedPeerIds = new HashSet<>();
+    private final IntHashSet copiedPeerIds = new IntHashSet();
 
     ConfirmationQuorum(ReplicaCore replica, ReplicaContext context) {
         this.replica = replica;

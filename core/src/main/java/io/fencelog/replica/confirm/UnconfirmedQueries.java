@@ -9,7 +9,6 @@ import io.fencelog.replica.core.MessageRecovery;
 import io.fencelog.replica.core.QueryRunner;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
-import java.security.MessageDigest;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -61,7 +60,6 @@ final class UnconfirmedQueries {
     private final ConfirmationQuorum quorum;
     private final QueryRunner queryRunner;
     private final VoterSelector selector;
-    private final MessageDigest digest = QueryRunner.createDigest();
     private final long windowBytes;
     private final long queryWindowBytes;
 
@@ -258,7 +256,7 @@ final class UnconfirmedQueries {
                 values.add(value.bytes());
             }
         }
-        long hash = values.isEmpty() ? RaftMessage.QueryReport.FAILED : QueryRunner.hashAnswers(digest, values);
+        long hash = values.isEmpty() ? RaftMessage.QueryReport.FAILED : QueryRunner.hashAnswers(values);
         HeldCheck held = new HeldCheck(
                 new RaftMessage.QueryCheck(
                         replica.getShard(),

@@ -10,13 +10,10 @@ import io.fencelog.replica.core.Applier;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -43,9 +40,9 @@ final class UnconfirmedReplies {
     private final Deque<HeldReply> replies = new ArrayDeque<>();
 
     /** The hash of this replica's results at the index of each held reply, and wherever it changed since the first. */
-    private final NavigableMap<Long, Long> hashesByIndex = new TreeMap<>();
+    private final HashHistory hashes = new HashHistory();
 
-    private final Map<Integer, Voter> votersById = new HashMap<>();
+    private final List<Voter> voters = new ArrayList<>(0);
     private OptionalLong confirmedHash = OptionalLong.empty();
 
     /** A majority has computed this replica's results through this index. */
@@ -144,8 +141,8 @@ final class UnconfirmedReplies {
     }
 
     void onEntryApplied(long index, long resultsHash) {
-        if (!replies.isEmpty() && hashesByIndex.lastEntry().getValue() != resultsHash) {
-            hashesByIndex.put(index, resultsHash);
+        if (!replies.isEmpty() && hashes.getLastHash() != resultsHash) {
+            hashes.addHash(index, resultsHash);
         }
     }
 
@@ -198,7 +195,7 @@ final class UnconfirmedReplies {
             } else if (context.getNowMillis() - first.startMillis() >= timeoutMillis) {
                 completeFirst(createFailure());
             } else {
-                hashesByIndex.headMap(first.index()).clear();
+                hashes.removeBefore(first.index());
                 sendQueries(replies.getLast().index(), selector.isLate(first.startNanos()));
                 return;
             }
@@ -207,7 +204,7 @@ final class UnconfirmedReplies {
 
     /** Fails the held replies and forgets the reports, because the state has halted or is being replaced. */
     void failAll() {
-        votersById.clear();
+        voters.clear();
         confirmedIndex = 0;
         selectionIndex = 0;
         while (!replies.isEmpty()) {
@@ -248,7 +245,7 @@ final class UnconfirmedReplies {
                 reply,
                 callback);
         replies.add(held);
-        hashesByIndex.put(held.index(), held.resultsHash());
+        hashes.addHash(held.index(), held.resultsHash());
         context.admission().addHeldReplyBytes(held.bytes());
         replica.requestFlush();
     }
@@ -268,10 +265,14 @@ final class UnconfirmedReplies {
     }
 
     private boolean hasMajorityAt(long index) {
-        for (Voter voter : votersById.values()) {
+        int matchCount = 1;
+        for (Voter voter : voters) {
             comparePendingReports(voter);
+            matchCount += voter.matchedIndex >= index ? 1 : 0;
         }
-        return hasMajority(voter -> voter.matchedIndex >= index);
+        // Most flushes end at the count, which is far cheaper than the quorum's rule.
+        return 2 * matchCount >= replica.getMembership().voters().size()
+                && hasMajority(voter -> voter.matchedIndex >= index);
     }
 
     private void comparePendingReports(Voter voter) {
@@ -299,11 +300,10 @@ final class UnconfirmedReplies {
     }
 
     private void compareReport(Voter voter, RaftMessage.ResultReport report) {
-        Map.Entry<Long, Long> own = hashesByIndex.floorEntry(report.index());
-        if (own == null) {
+        if (!hashes.containsIndex(report.index())) {
             return;
         }
-        boolean isMatch = own.getValue() == report.resultsHash();
+        boolean isMatch = hashes.getHash(report.index()) == report.resultsHash();
         selector.onComparison(voter.nodeId, VoterSelector.Subject.RESULTS, isMatch);
         if (isMatch) {
             voter.matchedIndex = Math.max(voter.matchedIndex, report.index());
@@ -345,14 +345,21 @@ final class UnconfirmedReplies {
     private void completeFirst(Reply reply) {
         HeldReply held = replies.removeFirst();
         if (replies.isEmpty()) {
-            hashesByIndex.clear();
+            hashes.clear();
         }
         context.admission().addHeldReplyBytes(-held.bytes());
         held.callback().accept(reply);
     }
 
     private Voter getVoter(int nodeId) {
-        return votersById.computeIfAbsent(nodeId, Voter::new);
+        for (Voter voter : voters) {
+            if (voter.nodeId == nodeId) {
+                return voter;
+            }
+        }
+        Voter added = new Voter(nodeId);
+        voters.add(added);
+        return added;
     }
 
     private Reply createFailure() {

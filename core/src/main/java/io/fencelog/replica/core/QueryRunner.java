@@ -4,10 +4,9 @@ import io.fencelog.api.Limits;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.replica.state.ShardState;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -22,6 +21,7 @@ import java.util.function.LongSupplier;
 public final class QueryRunner {
     private static final int OBJECT_BYTES = 128;
     private static final byte[] NO_ANSWER = new byte[0];
+    private static final ThreadLocal<MessageDigest> DIGEST = ThreadLocal.withInitial(QueryRunner::createDigest);
 
     /** Counts from the receipt of a check. It also bounds how long a backlog of checks delays replication. */
     private static final long EXPIRY_MILLIS = 750;
@@ -36,12 +36,8 @@ public final class QueryRunner {
     private long term;
     private final long maxBytes;
 
-    private final NavigableSet<ReceivedCheck> scheduledChecks = new TreeSet<>(Comparator.comparing(
-            ReceivedCheck::check,
-            Comparator.comparingLong(RaftMessage.QueryCheck::index)
-                    .thenComparingLong(RaftMessage.QueryCheck::checkId)));
+    private final NavigableSet<ReceivedCheck> scheduledChecks = new TreeSet<>();
     private final List<Answer> answers = new ArrayList<>();
-    private final MessageDigest digest = createDigest();
     private long scheduledBytes;
     private long scheduledTerm;
     private long answerBytes;
@@ -54,7 +50,13 @@ public final class QueryRunner {
         }
     }
 
-    private record ReceivedCheck(RaftMessage.QueryCheck check, long expiryMillis) {}
+    private record ReceivedCheck(RaftMessage.QueryCheck check, long expiryMillis) implements Comparable<ReceivedCheck> {
+        @Override
+        public int compareTo(ReceivedCheck other) {
+            int order = Long.compare(check.index(), other.check.index());
+            return order != 0 ? order : Long.compare(check.checkId(), other.check.checkId());
+        }
+    }
 
     /** {@code clockMillis} is monotonic, and the thread that applies calls it too. */
     public QueryRunner(long maxBytes, LongSupplier clockMillis) {
@@ -70,7 +72,8 @@ public final class QueryRunner {
     }
 
     /** Never returns {@link RaftMessage.QueryReport#FAILED}. */
-    public static long hashAnswers(MessageDigest digest, List<byte[]> answers) {
+    public static long hashAnswers(List<byte[]> answers) {
+        MessageDigest digest = DIGEST.get();
         for (byte[] answer : answers) {
             for (int shift = 0; shift < Integer.SIZE; shift += Byte.SIZE) {
                 digest.update((byte) (answer.length >>> shift));
@@ -80,11 +83,11 @@ public final class QueryRunner {
         return ByteBuffer.wrap(digest.digest()).getLong() >>> 1 | 1;
     }
 
-    /** A CRC would be the same for all answers of one length that end with their own CRC. */
+    /** A CRC would be the same for all answers of one length that end with their own CRC. The native provider of TLS costs more for short inputs. */
     public static MessageDigest createDigest() {
         try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
+            return MessageDigest.getInstance("SHA-256", "SUN");
+        } catch (GeneralSecurityException exception) {
             throw new IllegalStateException("the JVM has no SHA-256", exception);
         }
     }
@@ -128,6 +131,10 @@ public final class QueryRunner {
             scheduledBytes = 0;
         }
         for (ReceivedCheck received : receivedChecks) {
+            if (scheduledChecks.isEmpty() && received.check().index() <= appliedIndex) {
+                runIfValid(state, appliedIndex, received);
+                continue;
+            }
             // A repeated check replaces its earlier copy, and so renews the expiry.
             scheduledBytes += scheduledChecks.remove(received) ? 0 : countBytes(received.check());
             scheduledChecks.add(received);
@@ -144,12 +151,15 @@ public final class QueryRunner {
     void runChecks(ShardState state, long appliedIndex) {
         while (!scheduledChecks.isEmpty() && scheduledChecks.first().check().index() <= appliedIndex) {
             ReceivedCheck received = scheduledChecks.first();
-            RaftMessage.QueryCheck check = received.check();
             scheduledChecks.remove(received);
-            scheduledBytes -= countBytes(check);
-            if (answerBytes < maxBytes && clockMillis.getAsLong() < received.expiryMillis()) {
-                answers.add(runCheck(state, appliedIndex, check));
-            }
+            scheduledBytes -= countBytes(received.check());
+            runIfValid(state, appliedIndex, received);
+        }
+    }
+
+    private void runIfValid(ShardState state, long appliedIndex, ReceivedCheck received) {
+        if (answerBytes < maxBytes && clockMillis.getAsLong() < received.expiryMillis()) {
+            answers.add(runCheck(state, appliedIndex, received.check()));
         }
     }
 
@@ -165,7 +175,7 @@ public final class QueryRunner {
                     return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, List.of());
                 }
             }
-            return new Answer(check, appliedIndex, hashAnswers(digest, values), values);
+            return new Answer(check, appliedIndex, hashAnswers(values), values);
         } catch (Throwable exception) {
             // As on the leader, a failed query halts nothing.
             return new Answer(check, appliedIndex, RaftMessage.QueryReport.FAILED, List.of());
