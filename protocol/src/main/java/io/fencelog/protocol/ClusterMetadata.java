@@ -4,6 +4,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -46,6 +47,9 @@ public record ClusterMetadata(
     /** With a shard appended, a reserved key of {@link #settings}: the last lost generation after which that shard has opened. */
     public static final String OPENED_GENERATION_KEY_PREFIX = "openedGeneration.";
 
+    /** The name of the one setting whose value is text. {@link #settings} has it as a key, with a dot and the zone appended. */
+    public static final String PREFERRED_LEADER_ZONE_KEY = "preferredLeaderZone";
+
     /** In place of a shard, names the generation that all shards of a restored cluster start. */
     public static final int RESTORED_SHARDS = -2;
 
@@ -72,6 +76,29 @@ public record ClusterMetadata(
 
     public long getSetting(Setting setting) {
         return settings.getOrDefault(setting.getKey(), setting.getDefaultValue());
+    }
+
+    /** Returns the zone whose replicas lead while they can, or an empty string if no zone is preferred. */
+    public String getPreferredLeaderZone() {
+        String prefix = getPreferredLeaderZoneKey("");
+        SortedMap<String, Long> following = settings.tailMap(prefix);
+        return !following.isEmpty() && following.firstKey().startsWith(prefix)
+                ? following.firstKey().substring(prefix.length())
+                : "";
+    }
+
+    public static String getPreferredLeaderZoneKey(String zone) {
+        return PREFERRED_LEADER_ZONE_KEY + "." + zone;
+    }
+
+    /** Returns the value of every setting by its name: a {@code String} for the preferred zone, and otherwise a {@code Long}. */
+    public SortedMap<String, Object> listSettings() {
+        SortedMap<String, Object> values = new TreeMap<>();
+        for (Setting setting : Setting.values()) {
+            values.put(setting.getKey(), getSetting(setting));
+        }
+        values.put(PREFERRED_LEADER_ZONE_KEY, getPreferredLeaderZone());
+        return values;
     }
 
     /** Returns the number of the {@link ClusterVersion}, also if this release does not support it. */

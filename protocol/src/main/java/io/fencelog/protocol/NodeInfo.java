@@ -1,7 +1,10 @@
 package io.fencelog.protocol;
 
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The advertised addresses of one node.
@@ -48,6 +51,14 @@ public record NodeInfo(
                     + nodes.stream().map(NodeInfo::resolveMachine).distinct().toList());
         }
         return selected;
+    }
+
+    /** Returns the IDs of the nodes in {@code zone}, or none if {@code zone} is empty. */
+    public static Set<Integer> selectZoneIds(Collection<NodeInfo> nodes, String zone) {
+        return nodes.stream()
+                .filter(node -> !zone.isEmpty() && node.zone.equals(zone))
+                .map(NodeInfo::id)
+                .collect(Collectors.toUnmodifiableSet());
     }
 
     /** Throws {@link IllegalArgumentException} if this node has no zone and another has one. Placement would take it for a zone of its own. */

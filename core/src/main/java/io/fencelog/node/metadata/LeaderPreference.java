@@ -13,24 +13,27 @@ import java.util.TreeMap;
 
 /**
  * Orders the replicas of each shard. Nodes are first in equal numbers of shards, and shards with the same first choices
- * differ in the next one, so the leaders of a failed node move to many nodes instead of one.
+ * differ in the next one, so the leaders of a failed node move to many nodes instead of one. A node of the
+ * preferred zone changes ranks only with another node of that zone.
  */
 final class LeaderPreference {
     private final int rank;
+    private final Set<Integer> preferredIds;
 
     /** The number of shards whose order starts with each list of {@code rank + 1} nodes. */
     private final Map<List<Integer>, Integer> shardCountByPrefix = new HashMap<>();
 
     private final Map<Integer, Integer> shardCountByNode = new HashMap<>();
 
-    private LeaderPreference(int rank) {
+    private LeaderPreference(int rank, Set<Integer> preferredIds) {
         this.rank = rank;
+        this.preferredIds = preferredIds;
     }
 
     /** Reorders each list in place. An order that is already balanced is unchanged. */
-    static void balanceRanks(Collection<List<Integer>> shards, int replicaCount) {
+    static void balanceRanks(Collection<List<Integer>> shards, int replicaCount, Set<Integer> preferredIds) {
         for (int rank = 0; rank < replicaCount - 1; rank++) {
-            new LeaderPreference(rank).balanceRank(shards);
+            new LeaderPreference(rank, preferredIds).balanceRank(shards);
         }
     }
 
@@ -63,7 +66,7 @@ final class LeaderPreference {
             if (replicas.get(0) != sourceId) {
                 continue;
             }
-            for (int nodeId : replicas) {
+            for (int nodeId : findCandidates(replicas)) {
                 if (shardCountByNode.getOrDefault(nodeId, 0) <= maxLeaderCount
                         || (!visitedIds.contains(nodeId) && shiftLeader(shards, nodeId, maxLeaderCount, visitedIds))) {
                     addCount(replicas, -1);
@@ -82,13 +85,21 @@ final class LeaderPreference {
         Comparator<Integer> byShardCount = Comparator.<Integer>comparingInt(
                         nodeId -> shardCountByPrefix.getOrDefault(createPrefix(replicas, nodeId), 0))
                 .thenComparingInt(nodeId -> shardCountByNode.getOrDefault(nodeId, 0));
-        Integer best = Collections.min(replicas.subList(rank, replicas.size()), byShardCount);
+        Integer best = Collections.min(findCandidates(replicas), byShardCount);
         boolean improves = byShardCount.compare(best, replicas.get(rank)) < 0;
         if (improves) {
             Collections.swap(replicas, rank, replicas.indexOf(best));
         }
         addCount(replicas, 1);
         return improves;
+    }
+
+    /** Returns the nodes that may take this rank. */
+    private List<Integer> findCandidates(List<Integer> replicas) {
+        boolean isPreferred = preferredIds.contains(replicas.get(rank));
+        return replicas.subList(rank, replicas.size()).stream()
+                .filter(nodeId -> preferredIds.contains(nodeId) == isPreferred)
+                .toList();
     }
 
     private void addCount(List<Integer> replicas, int amount) {

@@ -21,6 +21,7 @@ final class MetadataEditor {
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, List<Integer>> placement;
     private final SortedMap<String, Long> settings;
+    private String preferredZone;
 
     MetadataEditor(ClusterMetadata current, Set<Integer> retiredNodeIds) {
         this.current = current;
@@ -28,6 +29,7 @@ final class MetadataEditor {
         current.nodes().forEach(node -> nodes.put(node.id(), node));
         placement = new TreeMap<>(current.placement());
         settings = new TreeMap<>(current.settings());
+        preferredZone = current.getPreferredLeaderZone();
     }
 
     /** Returns the next version, or throws {@link IllegalArgumentException} with the reason for refusing. */
@@ -47,6 +49,9 @@ final class MetadataEditor {
             removeNode(remove.nodeId());
         } else if (change instanceof MetadataChange.PreferLeader prefer) {
             preferLeader(prefer.shard(), prefer.nodeId());
+        } else if (change instanceof MetadataChange.PreferLeaderZone prefer) {
+            preferLeaderZone(prefer.zone());
+            rebalancePlacement();
         } else if (change instanceof MetadataChange.Enroll enroll) {
             enrollNodes(enroll);
         } else if (change instanceof MetadataChange.StartGeneration start) {
@@ -155,6 +160,15 @@ final class MetadataEditor {
         placement.put(shard, List.copyOf(replicas));
     }
 
+    private void preferLeaderZone(String zone) {
+        settings.remove(ClusterMetadata.getPreferredLeaderZoneKey(preferredZone));
+        preferredZone = zone;
+        if (!zone.isEmpty()) {
+            NodeValidator.checkZoneExists(zone, nodes.values());
+            settings.put(ClusterMetadata.getPreferredLeaderZoneKey(zone), 1L);
+        }
+    }
+
     private void setSetting(String key, long value) {
         Setting setting = Setting.fromKey(key);
         setting.checkValue(value);
@@ -166,7 +180,7 @@ final class MetadataEditor {
     }
 
     private void rebalancePlacement() {
-        placement.putAll(Placement.rebalance(placement, current.replicaCount(), nodes.values()));
+        placement.putAll(Placement.rebalance(placement, current.replicaCount(), nodes.values(), preferredZone));
     }
 
     private NodeInfo getNode(int nodeId) {

@@ -40,6 +40,20 @@ final class NodeValidator {
         }
     }
 
+    /** Throws {@link IllegalArgumentException} unless one of {@code nodes} is in {@code zone} and not draining. */
+    static void checkZoneExists(String zone, Collection<NodeInfo> nodes) {
+        checkText("zone", zone, 1);
+        List<String> zones = nodes.stream()
+                .filter(node -> !node.draining() && !node.zone().isEmpty())
+                .map(NodeInfo::zone)
+                .distinct()
+                .toList();
+        if (!zones.contains(zone)) {
+            throw new IllegalArgumentException("zone=\"" + zone + "\" has no node; "
+                    + (zones.isEmpty() ? "no node of this cluster has a zone" : "expected one of " + zones));
+        }
+    }
+
     private static void checkText(String field, String text, int minimumLength) {
         Limits.checkRange(field + " length", text.length(), minimumLength, MAX_NAME_LENGTH);
         for (int index = 0; index < text.length(); index++) {

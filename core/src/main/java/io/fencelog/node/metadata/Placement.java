@@ -41,7 +41,7 @@ public final class Placement {
                 replicaCount,
                 stateMachine,
                 sortedNodes,
-                rebalance(emptyPlacement, replicaCount, sortedNodes),
+                rebalance(emptyPlacement, replicaCount, sortedNodes, ""),
                 Collections.emptySortedMap());
     }
 
@@ -57,18 +57,26 @@ public final class Placement {
         return problems;
     }
 
-    /** Returns a complete, balanced placement on the nodes that are not draining, moving few of the current replicas. */
+    /**
+     * Returns a complete, balanced placement on the nodes that are not draining, moving few of the current replicas. The
+     * replicas in {@code preferredZone} come first, unless that is empty.
+     */
     static SortedMap<Integer, List<Integer>> rebalance(
-            SortedMap<Integer, List<Integer>> current, int replicaCount, Collection<NodeInfo> nodes) {
+            SortedMap<Integer, List<Integer>> current,
+            int replicaCount,
+            Collection<NodeInfo> nodes,
+            String preferredZone) {
         List<NodeInfo> activeNodes =
                 nodes.stream().filter(node -> !node.draining()).toList();
         if (activeNodes.size() < replicaCount) {
             throw new IllegalArgumentException("replicaCount=" + replicaCount + " exceeds the " + activeNodes.size()
                     + " nodes that would hold replicas; add a node first");
         }
+        Set<Integer> preferredIds = NodeInfo.selectZoneIds(activeNodes, preferredZone);
         SortedMap<Integer, List<Integer>> placement =
-                new ReplicaAssigner(activeNodes, current).assignReplicas(replicaCount);
-        LeaderPreference.balanceRanks(placement.tailMap(0).values(), replicaCount);
+                new ReplicaAssigner(activeNodes, preferredIds, current).assignReplicas(replicaCount);
+        placement.values().forEach(nodeIds -> nodeIds.sort(Comparator.comparing(id -> !preferredIds.contains(id))));
+        LeaderPreference.balanceRanks(placement.tailMap(0).values(), replicaCount, preferredIds);
         placement.replaceAll((shard, replicas) -> List.copyOf(replicas));
         return Collections.unmodifiableSortedMap(placement);
     }

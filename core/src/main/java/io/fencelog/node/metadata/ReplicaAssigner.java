@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -16,16 +17,23 @@ import java.util.stream.Collectors;
 
 /**
  * Chooses the nodes of each shard. In order of priority: no zone holds more replicas of a shard than the shard can
- * lose, replicas of a shard share as few machines as possible, and nodes hold equal numbers of data replicas. An existing
- * replica moves only if that improves one of the three, which also bounds the number of moves.
+ * lose, replicas of a shard share as few machines as possible, the preferred zone has its share of each shard, and nodes
+ * hold equal numbers of data replicas. An existing replica moves only if that improves one of the four, which also bounds the number of moves.
  */
 final class ReplicaAssigner {
+    /** The nodes of the preferred zone may hold this multiple of the mean number of replicas. */
+    private static final double MAX_PREFERRED_LOAD_FACTOR = 1.5;
+
     private final List<Candidate> candidates;
+    private final int preferredNodeCount;
     private final SortedMap<Integer, List<Candidate>> replicasByShard = new TreeMap<>();
 
     /** Keeps the replicas of {@code current} that are on {@code activeNodes}. */
-    ReplicaAssigner(List<NodeInfo> activeNodes, SortedMap<Integer, List<Integer>> current) {
-        candidates = activeNodes.stream().map(Candidate::new).toList();
+    ReplicaAssigner(List<NodeInfo> activeNodes, Set<Integer> preferredIds, SortedMap<Integer, List<Integer>> current) {
+        candidates = activeNodes.stream()
+                .map(node -> new Candidate(node, preferredIds.contains(node.id())))
+                .toList();
+        preferredNodeCount = preferredIds.size();
         Map<Integer, Candidate> candidateById =
                 candidates.stream().collect(Collectors.toMap(candidate -> candidate.node.id(), Function.identity()));
         current.forEach((shard, nodeIds) -> {
@@ -118,16 +126,24 @@ final class ReplicaAssigner {
                 .orElseThrow();
     }
 
-    /** Returns the cost of sharing failure domains with {@code others}. Any excess in a zone outweighs all machines. */
-    private static int getOverlap(Candidate candidate, List<Candidate> others, int replicaCount) {
+    /**
+     * Returns the cost of sharing failure domains with {@code others}. Any excess in a zone outweighs all machines, and any
+     * machine outweighs a replica that the preferred zone lacks.
+     */
+    private int getOverlap(Candidate candidate, List<Candidate> others, int replicaCount) {
         int sameZoneCount = 0;
         int sameMachineCount = 0;
+        int preferredCount = 0;
         for (Candidate other : others) {
             sameZoneCount += other.node.zone().equals(candidate.node.zone()) ? 1 : 0;
             sameMachineCount += other.node.resolveMachine().equals(candidate.node.resolveMachine()) ? 1 : 0;
+            preferredCount += other.isPreferred ? 1 : 0;
         }
         int toleratedFailures = (replicaCount - 1) / 2;
-        return Math.max(0, sameZoneCount + 1 - toleratedFailures) * replicaCount + sameMachineCount;
+        int preferredShare = Math.min(Math.max(1, toleratedFailures), (int)
+                (MAX_PREFERRED_LOAD_FACTOR * replicaCount * preferredNodeCount / candidates.size()));
+        return 2 * (Math.max(0, sameZoneCount + 1 - toleratedFailures) * replicaCount + sameMachineCount)
+                + (!candidate.isPreferred && preferredCount < preferredShare ? 1 : 0);
     }
 
     /** The metadata shard is nearly idle, so it adds no load. */
@@ -138,6 +154,7 @@ final class ReplicaAssigner {
     /** A node and its number of data replicas. In its bit sets, the metadata shard has position 0. */
     private static final class Candidate {
         final NodeInfo node;
+        final boolean isPreferred;
 
         /** The shards that would share fewer failure domains without this node. */
         final BitSet overlappingShards = new BitSet();
@@ -147,8 +164,9 @@ final class ReplicaAssigner {
 
         int load;
 
-        Candidate(NodeInfo node) {
+        Candidate(NodeInfo node, boolean isPreferred) {
             this.node = node;
+            this.isPreferred = isPreferred;
         }
 
         /** Returns -1 if no move off this node improves the spread or the balance. */

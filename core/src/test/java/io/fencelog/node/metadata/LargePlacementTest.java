@@ -31,7 +31,7 @@ class LargePlacementTest {
                 .placement();
 
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-        SortedMap<Integer, List<Integer>> placement = Placement.rebalance(initial, 5, nodes);
+        SortedMap<Integer, List<Integer>> placement = Placement.rebalance(initial, 5, nodes, "");
         Duration cpuTime = Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos);
 
         assertThat(placement.toString().hashCode()).isEqualTo(expectedHash);

@@ -1,16 +1,19 @@
 package io.fencelog.node.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.admin.MetadataChange;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -96,6 +99,69 @@ class PlacementTest {
         assertThat(Placement.findProblems(before)).isNotEmpty();
         assertThat(Placement.findProblems(applyChange(before, new MetadataChange.AddNode(1, node))))
                 .isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"6,6,3,2", "9,9,3,2", "27,9,3,2", "10,10,5,1"})
+    void givesThePreferredZoneItsShareAndTheFirstRanks(int nodeCount, int hostCount, int zoneCount, int share) {
+        List<NodeInfo> nodes = createNodes(nodeCount, hostCount, zoneCount);
+        Set<Integer> zoneIds = NodeInfo.selectZoneIds(nodes, "zone-1");
+        ClusterMetadata before = createMetadata(nodes);
+
+        ClusterMetadata after = applyChange(before, new MetadataChange.PreferLeaderZone(1, "zone-1"));
+
+        assertThat(after.getPreferredLeaderZone()).isEqualTo("zone-1");
+        assertThat(Placement.findProblems(after)).isEmpty();
+        assertThat(after.placement().values()).allMatch(replicas -> zoneIds.containsAll(replicas.subList(0, share)));
+        assertThat(zoneIds.stream().map(nodeId -> countReplicas(after, nodeId, 0, 1)))
+                .allMatch(count -> Math.abs(count - 40.0 / zoneIds.size()) < 1);
+        assertThat(countMoves(before, after)).isLessThanOrEqualTo(20);
+
+        ClusterMetadata cleared = applyChange(after, new MetadataChange.PreferLeaderZone(2, ""));
+
+        assertThat(cleared.settings()).isEqualTo(before.settings());
+        assertThat(getImbalance(cleared, 0, 5)).isLessThanOrEqualTo(1);
+        assertThat(getImbalance(cleared, 0, 1)).isLessThanOrEqualTo(1);
+    }
+
+    @Test
+    void spreadsTheLeadersOfALostPreferredZoneOverTheOtherZones() {
+        ClusterMetadata metadata =
+                applyChange(createMetadata(createNodes(9, 9, 3)), new MetadataChange.PreferLeaderZone(1, "zone-1"));
+
+        assertThat(Stream.of(2, 3, 5, 6, 8, 9).map(nodeId -> countReplicas(metadata, nodeId, 2, 3)))
+                .allMatch(count -> count >= 5 && count <= 8);
+    }
+
+    @Test
+    void movesNoReplicaToAPreferredZoneThatIsTooSmall() {
+        List<NodeInfo> nodes = new ArrayList<>(createNodes(12, 12, 3));
+        nodes.add(new NodeInfo(13, "new-host", 1, 2, 3, "small-zone", false));
+        ClusterMetadata before = createMetadata(nodes);
+
+        ClusterMetadata after = applyChange(before, new MetadataChange.PreferLeaderZone(1, "small-zone"));
+
+        assertThat(countMoves(before, after)).isZero();
+        assertThat(countReplicas(after, 13, 0, 1)).isEqualTo(countReplicas(after, 13, 0, 5));
+    }
+
+    @Test
+    void keepsThePreferredZoneFirstAfterAChangeOfNodes() {
+        List<NodeInfo> nodes = createNodes(10, 10, 3);
+        ClusterMetadata before =
+                applyChange(createMetadata(nodes.subList(0, 9)), new MetadataChange.PreferLeaderZone(1, "zone-2"));
+
+        ClusterMetadata after = applyChange(before, new MetadataChange.DrainNode(2, 5));
+
+        assertThat(after.placement().values()).allMatch(replicas -> replicas.get(0) % 3 == 2 && !replicas.contains(5));
+    }
+
+    @Test
+    void refusesAPreferredZoneWithoutNodes() {
+        ClusterMetadata metadata = createMetadata(createNodes(6, 6, 3));
+
+        assertThatThrownBy(() -> applyChange(metadata, new MetadataChange.PreferLeaderZone(1, "zone-7")))
+                .hasMessage("zone=\"zone-7\" has no node; expected one of [zone-1, zone-2, zone-0]");
     }
 
     static List<NodeInfo> createNodes(int nodeCount, int hostCount, int zoneCount) {

@@ -70,6 +70,9 @@ public sealed interface MetadataChange {
     /** Makes one of a shard's replicas its preferred leader. A later change of nodes balances leaders again. */
     record PreferLeader(long expectedVersion, int shard, int nodeId) implements MetadataChange {}
 
+    /** Makes the replicas in {@code zone} the preferred leaders, and moves replicas there. An empty {@code zone} ends that. */
+    record PreferLeaderZone(long expectedVersion, String zone) implements MetadataChange {}
+
     /** Sets the {@link io.fencelog.protocol.Setting} named {@code key}. */
     record SetSetting(long expectedVersion, String key, long value) implements MetadataChange {}
 

@@ -56,6 +56,8 @@ final class MetadataChangeCodec {
     private static final int REPLACE_NODE_ON_MACHINE = 41;
     private static final int MOVE_NODE_ON_MACHINE = 42;
 
+    private static final int PREFER_LEADER_ZONE = 50;
+
     private MetadataChangeCodec() {}
 
     static byte[] encode(MetadataChange change) {
@@ -95,6 +97,7 @@ final class MetadataChangeCodec {
 
     static int getMinFormatVersion(byte[] bytes) {
         if (bytes[0] == RAISE_CLUSTER_VERSION
+                || bytes[0] == PREFER_LEADER_ZONE
                 || (bytes[0] >= ADD_NODE_ON_MACHINE && bytes[0] <= MOVE_NODE_ON_MACHINE)) {
             return ReplicatedFormat.V5;
         }
@@ -149,6 +152,9 @@ final class MetadataChangeCodec {
             writeHeader(output, ENROLL, change);
             output.writeLong(enroll.instanceId());
             writeDirectoryIds(output, enroll.directoryIds());
+        } else if (change instanceof MetadataChange.PreferLeaderZone prefer) {
+            writeHeader(output, PREFER_LEADER_ZONE, change);
+            output.writeUTF(prefer.zone());
         } else if (change instanceof PreferLeader prefer) {
             writeHeader(output, PREFER_LEADER, change);
             output.writeInt(prefer.shard());
@@ -178,6 +184,7 @@ final class MetadataChangeCodec {
             case REPLACE_NODE, REPLACE_NODE_ON_MACHINE ->
                 new ReplaceNode(expectedVersion, input.readInt(), readNode(input, type != REPLACE_NODE));
             case PREFER_LEADER -> new PreferLeader(expectedVersion, input.readInt(), input.readInt());
+            case PREFER_LEADER_ZONE -> new MetadataChange.PreferLeaderZone(expectedVersion, input.readUTF());
             case ENROLL -> new MetadataChange.Enroll(expectedVersion, input.readLong(), readDirectoryIds(input));
             case SET_SETTING, SET_LATER_SETTING, SET_FORMAT_4_SETTING ->
                 new SetSetting(expectedVersion, input.readUTF(), input.readLong());
