@@ -1,6 +1,5 @@
 package io.fencelog.raft;
 
-import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayList;
@@ -113,8 +112,7 @@ final class Candidate implements Role {
     }
 
     private void countVotes() {
-        Membership membership = context.log().getMembership();
-        if (membership.voters().size() - missingVoters.size() < membership.getMajority()) {
+        if (!context.log().getMembership().isQuorum(voterId -> !missingVoters.contains(voterId))) {
             return;
         }
         if (!preVote) {

@@ -7,7 +7,6 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
 import io.fencelog.protocol.RaftMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.function.ToLongFunction;
@@ -357,8 +356,7 @@ public final class Leader implements Role, Leadership {
             Progress voter = voters[i];
             voterValues[i] = voter == null ? ownValue : followerValue.applyAsLong(voter);
         }
-        Arrays.sort(voterValues);
-        return voterValues[voters.length - log.getMembership().getMajority()];
+        return log.getMembership().selectQuorumValue(voterValues);
     }
 
     private long append(LogEntry.Kind kind, byte[] data) {

@@ -7,8 +7,14 @@ import java.util.List;
  *
  * @param late whether the replica stored them in a later term
  * @param lateAssumed whether {@code late} is set only because the release that stored them did not record it
+ * @param swapping see {@link io.fencelog.protocol.Membership#isSwapping}
  */
-public record LogRun(long term, long lastIndex, List<Integer> voters, boolean late, boolean lateAssumed) {
+public record LogRun(
+        long term, long lastIndex, List<Integer> voters, boolean late, boolean lateAssumed, boolean swapping) {
+    public LogRun(long term, long lastIndex, List<Integer> voters, boolean late, boolean lateAssumed) {
+        this(term, lastIndex, voters, late, lateAssumed, false);
+    }
+
     public LogRun(long term, long lastIndex, List<Integer> voters, boolean late) {
         this(term, lastIndex, voters, late, false);
     }

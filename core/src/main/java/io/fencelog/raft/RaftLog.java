@@ -251,7 +251,8 @@ public final class RaftLog {
                     index,
                     getMembershipAt(index).voters(),
                     late,
-                    firstLateIndex == HardState.LateSuffix.UNKNOWN_INDEX));
+                    firstLateIndex == HardState.LateSuffix.UNKNOWN_INDEX,
+                    getMembershipAt(index).isSwapping()));
         }
         return new LogStatus(state.trust().isTrusted(), getLastTerm(), getLastIndex(), runs);
     }

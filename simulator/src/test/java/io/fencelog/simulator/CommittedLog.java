@@ -10,6 +10,7 @@ import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.replica.state.ShardState;
 import java.util.ArrayList;
@@ -181,13 +182,23 @@ final class CommittedLog {
         }
     }
 
+    /** Follows the definition of joint consensus, and so checks the shortcut of {@link Membership#isQuorum}. */
+    private static boolean isHeldByQuorum(Membership membership, BitSet holders) {
+        List<Integer> voters = membership.voters();
+        List<Integer> omittedIds =
+                membership.isSwapping() ? voters.subList(voters.size() - 2, voters.size()) : List.of(NodeInfo.NO_NODE);
+        return omittedIds.stream().allMatch(omittedId -> {
+            List<Integer> counted = voters.stream()
+                    .filter(voterId -> !omittedId.equals(voterId))
+                    .toList();
+            return 2 * counted.stream().filter(holders::get).count() > counted.size();
+        });
+    }
+
     private void checkDurableOnMajority(int nodeId, LogEntry entry, Membership quorum) {
         Map<Long, BitSet> holdersByTerm = Objects.requireNonNullElse(durableHolders.remove(entry.index()), Map.of());
         List<Long> majorityTerms = holdersByTerm.keySet().stream()
-                .filter(term -> quorum.voters().stream()
-                                .filter(holdersByTerm.get(term)::get)
-                                .count()
-                        >= quorum.getMajority())
+                .filter(term -> isHeldByQuorum(quorum, holdersByTerm.get(term)))
                 .toList();
         if (!majorityTerms.contains(entry.term())) {
             throw new Violation(

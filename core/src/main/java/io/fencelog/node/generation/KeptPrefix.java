@@ -1,5 +1,6 @@
 package io.fencelog.node.generation;
 
+import io.fencelog.protocol.Membership;
 import io.fencelog.raft.LogRun;
 import io.fencelog.raft.Survivor;
 import java.util.List;
@@ -80,8 +81,9 @@ final class KeptPrefix {
         long uncontestedIndex = findUncontestedIndex(run, survivors);
         long[] indexes = run.voters().stream()
                 .mapToLong(nodeId -> findAcknowledgedIndex(nodeId, run.term(), uncontestedIndex, survivors))
-                .sorted()
                 .toArray();
-        return indexes.length == 0 ? 0 : indexes[(indexes.length - 1) / 2];
+        return indexes.length == 0
+                ? 0
+                : new Membership(0, run.voters(), List.of(), run.swapping()).selectQuorumValue(indexes);
     }
 }

@@ -183,11 +183,7 @@ public final class PeerTable implements Peers {
     }
 
     public boolean isMajorityAlive(Membership membership, int localNodeId) {
-        int aliveCount = 0;
-        for (int voterId : membership.voters()) {
-            aliveCount += voterId == localNodeId || isAlive(voterId) ? 1 : 0;
-        }
-        return aliveCount >= membership.getMajority();
+        return membership.isQuorum(voterId -> voterId == localNodeId || isAlive(voterId));
     }
 
     @Override

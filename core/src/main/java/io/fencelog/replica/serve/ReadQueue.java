@@ -280,8 +280,8 @@ public final class ReadQueue {
         } else if (request instanceof Request.DescribePair pair) {
             callback.accept(applied.state.describePair(pair.otherShard()).encode());
         } else if (request instanceof Request.GetMembership) {
-            callback.accept(
-                    new Reply.Value(log.getMembershipAt(applied.getIndex()).encode()));
+            callback.accept(new Reply.Value(
+                    log.getMembershipAt(applied.getIndex()).withoutSwap().encode()));
         } else {
             callback.accept(applied.state.describe());
         }
