@@ -65,6 +65,7 @@ import io.fencelog.raft.RaftContext;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.ReplicaOwner;
 import io.fencelog.replica.core.Admission;
+import io.fencelog.replica.core.CopyQueue;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.core.ReplicaHost;
@@ -130,6 +131,7 @@ public final class Node {
     private final MembershipReconciler reconciler;
     private final HeartbeatSender heartbeats;
     private final MetadataSync metadataSync;
+    private final CopyQueue copyQueue = new CopyQueue();
     private final Host host = new Host();
     private final MetadataReads metadataReads = new MetadataReads(host);
     private final RaftDispatcher raftDispatcher;
@@ -603,6 +605,11 @@ public final class Node {
         @Override
         public int countFetchingReplicas() {
             return replicas.countFetchingReplicas();
+        }
+
+        @Override
+        public CopyQueue getCopyQueue() {
+            return copyQueue;
         }
 
         @Override

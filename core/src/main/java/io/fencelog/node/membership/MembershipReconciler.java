@@ -14,15 +14,17 @@ import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Moves each shard that this node leads toward its placement, one replica at a time, and deletes replicas that were
+ * Moves each shard that this node leads toward its placement, a few shards and one voter at a time, and deletes replicas that were
  * removed. Every step follows from the current membership alone, so an interrupted change resumes under any leader.
  */
 public final class MembershipReconciler {
@@ -30,6 +32,11 @@ public final class MembershipReconciler {
 
     /** An unplaced replica probes once per round of {@link #probeUnplacedReplicas}. */
     private static final int PROBE_TIMEOUT_ROUNDS = 5;
+
+    private static final int MIN_MOVING_SHARDS = 2;
+
+    /** A move takes about a second however small its shard is, so a node with many shards moves more of them at once. */
+    private static final int LED_SHARDS_PER_MOVE = 8;
 
     private final int localNodeId;
     private final MetadataStore metadataStore;
@@ -53,6 +60,7 @@ public final class MembershipReconciler {
 
     public void reconcile() {
         ClusterMetadata metadata = metadataStore.getMetadata();
+        Set<Integer> admittedShards = selectAdmittedShards(metadata);
         for (Replica replica : replicas.getAll()) {
             Leadership leader = replica.findLeadership();
             Membership current = replica.getMembership();
@@ -65,25 +73,61 @@ public final class MembershipReconciler {
             }
 
             List<Integer> target = metadata.getPlacement(replica.getShard());
-            List<Integer> voters = new ArrayList<>(current.voters());
             List<Integer> learners = new ArrayList<>(target);
+            if (isMoving(replica, target) && !admittedShards.contains(replica.getShard())) {
+                learners.retainAll(current.learners());
+            }
             learners.addAll(findUnplacedDonors(replica, metadata));
-            learners.removeAll(voters);
-            if (!Set.copyOf(learners).equals(Set.copyOf(current.learners()))
-                    || promoteLearner(replica, leader, voters, learners, target)
-                    || removeVoter(leader, voters, target)) {
+            learners.removeAll(current.voters());
+            Membership next = Set.copyOf(learners).equals(Set.copyOf(current.learners()))
+                    ? new VoterChanges(localNodeId, peers, metadata, replica, leader).findNextMembership()
+                    : new Membership(metadata.version(), current.voters(), learners, current.isSwapping());
+            if (next != null) {
                 if (leader.tryEndDelegation()) {
                     LOG.info(
-                            "shard={}: changing membership to voters={} learners={}",
+                            "shard={}: changing membership to voters={} learners={} isSwapping={}",
                             replica.getShard(),
-                            voters,
-                            learners);
-                    leader.changeMembership(new Membership(metadata.version(), voters, learners));
+                            next.voters(),
+                            next.learners(),
+                            next.isSwapping());
+                    leader.changeMembership(next);
                 }
-            } else if (!target.contains(localNodeId) || !voters.contains(localNodeId)) {
+            } else if (!target.contains(localNodeId) || !current.voters().contains(localNodeId)) {
                 leaderPolicy.transferAway(replica, true);
             }
         }
+    }
+
+    /**
+     * Returns the few moving shards that may add learners, those with the fewest live voters first. A learner gets every new entry
+     * while it copies, so moving all shards at once could double what this node sends, and would finish none early.
+     */
+    private Set<Integer> selectAdmittedShards(ClusterMetadata metadata) {
+        List<Replica> led =
+                replicas.getAll().stream().filter(Replica::isLeading).toList();
+        return led.stream()
+                .filter(replica -> isMoving(replica, metadata.getPlacement(replica.getShard())))
+                .sorted(Comparator.<Replica, Boolean>comparing(replica -> !canMoveProceed(replica, metadata))
+                        .thenComparingInt(Replica::countLiveOtherVoters)
+                        .thenComparing(
+                                replica -> replica.getMembership().learners().isEmpty()))
+                .limit(Math.max(MIN_MOVING_SHARDS, led.size() / LED_SHARDS_PER_MOVE))
+                .map(Replica::getShard)
+                .collect(Collectors.toSet());
+    }
+
+    /** A shard with fewer voters than its placement is recovering, and waits for no other. */
+    private static boolean isMoving(Replica replica, List<Integer> target) {
+        List<Integer> voters = replica.getMembership().voters();
+        return voters.size() >= target.size() && !voters.containsAll(target);
+    }
+
+    private boolean canMoveProceed(Replica replica, ClusterMetadata metadata) {
+        return replica.isHistoryComplete()
+                && metadata.getPlacement(replica.getShard()).stream()
+                        .anyMatch(nodeId -> !replica.getMembership().voters().contains(nodeId)
+                                && peers.isAlive(nodeId)
+                                && !peers.isOutOfSpace(nodeId));
     }
 
     /** Asks whether the replicas that are no longer placed here have left their shards, as no leader tells them. */
@@ -151,42 +195,5 @@ public final class MembershipReconciler {
                 .filter(nodeId -> lastProbeRounds.containsKey(new PeerReplica(leader.getShard(), nodeId))
                         && !metadata.getPlacement(leader.getShard()).contains(nodeId))
                 .toList();
-    }
-
-    /** The leader itself is a learner if it was elected before its removal committed, and was then placed again. */
-    private boolean promoteLearner(
-            Replica replica, Leadership leader, List<Integer> voters, List<Integer> learners, List<Integer> target) {
-        for (int index = 0; index < learners.size(); index++) {
-            int learnerId = learners.get(index);
-            if (!target.contains(learnerId)) {
-                continue;
-            }
-            if (learnerId == localNodeId
-                    ? replica.isHistoryComplete()
-                    : leader.isCaughtUp(learnerId) && peers.getHeartbeat(learnerId) != null) {
-                voters.add(learners.remove(index));
-                return true;
-            }
-        }
-        return false;
-    }
-
-    /**
-     * Removes a surplus voter, from which no replica then fetches. A majority of the remaining voters has no gap, so it
-     * holds every record and key that the removed voter does, except the latest entries, which Raft replicates.
-     */
-    private boolean removeVoter(Leadership leader, List<Integer> voters, List<Integer> target) {
-        if (voters.size() <= target.size()) {
-            return false;
-        }
-        for (int index = 0; index < voters.size(); index++) {
-            List<Integer> remainingIds = new ArrayList<>(voters);
-            int nodeId = remainingIds.remove(index);
-            if (nodeId != localNodeId && !target.contains(nodeId) && leader.hasCompleteMajority(remainingIds)) {
-                voters.remove(index);
-                return true;
-            }
-        }
-        return false;
     }
 }

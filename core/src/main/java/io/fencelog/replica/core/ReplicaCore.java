@@ -253,6 +253,12 @@ public abstract class ReplicaCore {
         return stoppedPairs.test(destinationShard);
     }
 
+    public final int countLiveOtherVoters() {
+        return (int) findLivePeerIds().stream()
+                .filter(getMembership().voters()::contains)
+                .count();
+    }
+
     public final List<Integer> findLivePeerIds() {
         return getMembership().getMembers().stream()
                 .filter(nodeId -> nodeId != context.raft().nodeId()

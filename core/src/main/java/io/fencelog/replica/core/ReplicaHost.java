@@ -45,6 +45,8 @@ public interface ReplicaHost {
     /** Returns how many replicas need chunks of a snapshot, of history or of keys. */
     int countFetchingReplicas();
 
+    CopyQueue getCopyQueue();
+
     /** Returns how many client IDs one identity may have in the cluster. */
     long getClientIdQuota();
 

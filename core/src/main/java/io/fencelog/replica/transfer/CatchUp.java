@@ -38,6 +38,7 @@ public final class CatchUp {
     private final ConflictResolver conflicts;
 
     private @Nullable SnapshotReceiver receiver;
+    private boolean isQueued;
     private long storedTrimOffset;
     private long keyHorizonMillis;
     private long trimIndex;
@@ -150,6 +151,10 @@ public final class CatchUp {
         donor.tick();
         keys.advanceTransfer();
         history.advanceTransfer();
+        if (isQueued && !history.isTransferring() && !keys.isTransferring()) {
+            isQueued = false;
+            context.host().getCopyQueue().removeShard(replica.getShard());
+        }
         conflicts.tick();
     }
 
@@ -160,6 +165,7 @@ public final class CatchUp {
 
     public void stopSnapshotTransfers() {
         cancelReceiver();
+        context.host().getCopyQueue().removeShard(replica.getShard());
         donor.stop();
     }
 
@@ -170,6 +176,17 @@ public final class CatchUp {
 
     public long getTrimIndex() {
         return trimIndex;
+    }
+
+    /** Enters the node's queue, or updates this replica's priority there. Returns whether it may fetch records and keys now. */
+    boolean requestCopyTurn() {
+        isQueued = true;
+        context.host().getCopyQueue().putShard(replica.getShard(), replica.countLiveOtherVoters());
+        return hasCopyTurn();
+    }
+
+    boolean hasCopyTurn() {
+        return isQueued && context.host().getCopyQueue().isActive(replica.getShard());
     }
 
     /** Returns the connection for the next fetch of chunks. */

@@ -4,6 +4,7 @@ import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Chunk;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.RaftMessage;
+import io.fencelog.replica.core.CopyQueue;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.core.ReplicaMetrics;
@@ -36,6 +37,10 @@ abstract class ChunkReceiver {
     private int unstoredCount;
     private @Nullable ChunkRequest nextRequest;
     private boolean isFetching;
+
+    /** What the scheduler has been charged for the current fetch, less what has arrived. No chunk exhausts that of an unpaced fetch. */
+    private long prepaidBytes;
+
     private int donorId;
     private int failureCount;
     private long nonce;
@@ -67,19 +72,50 @@ abstract class ChunkReceiver {
 
     /** Returns the {@code maxBytes} of a fetch that may start now, or 0. */
     int acquireWindow() {
+        return acquirePacedWindow();
+    }
+
+    private int acquirePacedWindow() {
         if (!context.scheduler().isDue(kind)) {
             return 0;
         }
         int windowBytes = computeWindowBytes(context.scheduler().getTransferLimit() / 1000 * WINDOW_MILLIS);
-        return context.scheduler().tryAcquire(kind, windowBytes) ? windowBytes : 0;
+        context.scheduler().chargeBytes(kind, windowBytes);
+        prepaidBytes = windowBytes;
+        return windowBytes;
+    }
+
+    /**
+     * Like {@link #acquireWindow}, for the few replicas at the head of the node's {@link CopyQueue}. The first fetch of a transfer does
+     * not queue, so a small gap closes at once, and one that no donor can fill blocks no other shard.
+     */
+    final int acquireQueuedWindow() {
+        return nextRequest == null || catchUp.requestCopyTurn() ? acquirePacedWindow() : 0;
+    }
+
+    /** Keeps the donor's state for a transfer that waits for the scheduler. */
+    final void probeDonor() {
+        if (nextRequest != null) {
+            sendFetch(0);
+        }
     }
 
     /** Returns this shard's share of {@code nodeWindowBytes}, within the node's memory for unstored chunks. */
     final int computeWindowBytes(long nodeWindowBytes) {
         int chunkBytes = context.tuning().chunkBytes();
-        long shareBytes = Math.min(nodeWindowBytes, context.tuning().logCacheBytes() / 4)
-                / Math.max(1, context.host().countFetchingReplicas());
+        long shareBytes =
+                Math.min(nodeWindowBytes, context.tuning().logCacheBytes() / 4) / Math.max(1, countSharingReplicas());
         return chunkBytes * (int) Math.max(1, Math.min(MAX_CHUNKS_PER_FETCH, shareBytes / chunkBytes));
+    }
+
+    private int countSharingReplicas() {
+        int fetchingCount = context.host().countFetchingReplicas();
+        return catchUp.hasCopyTurn() ? Math.min(fetchingCount, CopyQueue.MAX_ACTIVE_SHARDS) : fetchingCount;
+    }
+
+    /** Returns whether a fetch is running, or one that continues it is due. */
+    final boolean isTransferring() {
+        return nextRequest != null;
     }
 
     final boolean isFetching() {
@@ -136,6 +172,12 @@ abstract class ChunkReceiver {
         }
         context.metrics()
                 .count(ReplicaMetrics.Event.CATCH_UP_BYTES, reply.chunk().bytes().length);
+        // A chunk has whole entries, so with large records it exceeds any window.
+        prepaidBytes -= reply.chunk().bytes().length;
+        if (prepaidBytes < 0) {
+            context.scheduler().chargeBytes(kind, -prepaidBytes);
+            prepaidBytes = 0;
+        }
         nextRequest = reply.chunk().findNextRequest();
         isFetching = !reply.isLast() && nextRequest != null;
         recordProgress();
@@ -145,6 +187,7 @@ abstract class ChunkReceiver {
     }
 
     private void tryStartFetch(ChunkRequest request) {
+        prepaidBytes = Long.MAX_VALUE;
         int windowBytes = acquireWindow();
         if (windowBytes > 0) {
             nextRequest = request;

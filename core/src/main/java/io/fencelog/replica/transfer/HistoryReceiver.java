@@ -43,6 +43,11 @@ final class HistoryReceiver extends ChunkReceiver {
     }
 
     @Override
+    int acquireWindow() {
+        return acquireQueuedWindow();
+    }
+
+    @Override
     void storeChunk(int senderId, ChunkRequest request, Chunk chunk, Consumer<Boolean> callback) {
         List<HistoryGap> gaps = store.getGaps();
         for (HistoryGap gap : gaps) {

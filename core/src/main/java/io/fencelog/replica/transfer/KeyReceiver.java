@@ -52,6 +52,11 @@ final class KeyReceiver extends ChunkReceiver {
     }
 
     @Override
+    int acquireWindow() {
+        return acquireQueuedWindow();
+    }
+
+    @Override
     void storeChunk(int senderId, ChunkRequest request, Chunk chunk, Consumer<Boolean> callback) {
         recordAnswer(senderId, ((FetchKeys) request).cursor(), chunk);
         imports.add(() -> importChunk(request, chunk, isStored -> {

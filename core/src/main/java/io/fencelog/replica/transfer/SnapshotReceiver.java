@@ -44,6 +44,7 @@ final class SnapshotReceiver extends ChunkReceiver {
 
     private Step step = Step.FETCHING;
     private long stepMillis;
+    private long renewalMillis;
 
     private long donorTerm;
     private boolean urgent;
@@ -69,6 +70,7 @@ final class SnapshotReceiver extends ChunkReceiver {
         this.donorId = donorId;
         verifiedIndex = getCommitIndex();
         stepMillis = context.getNowMillis();
+        renewalMillis = stepMillis;
     }
 
     /** While a majority needs this replica, there are no commits for the disk scheduler to protect. */
@@ -134,16 +136,17 @@ final class SnapshotReceiver extends ChunkReceiver {
         return List.of(donorId);
     }
 
-    /** A paced transfer still fetches often enough to keep its lease. */
+    /** A paced transfer probes often enough to keep its lease. */
     @Override
     int acquireWindow() {
-        return urgent
-                ? computeWindowBytes(Long.MAX_VALUE)
-                : Math.max(
-                        super.acquireWindow(),
-                        getIdleMillis() >= ChunkDonor.PEER_LEASE_MILLIS / 3
-                                ? context.tuning().chunkBytes()
-                                : 0);
+        int windowBytes = urgent ? computeWindowBytes(Long.MAX_VALUE) : super.acquireWindow();
+        if (windowBytes > 0) {
+            renewalMillis = context.getNowMillis();
+        } else if (context.getNowMillis() - renewalMillis >= ChunkDonor.PEER_LEASE_MILLIS / 6) {
+            renewalMillis = context.getNowMillis();
+            probeDonor();
+        }
+        return windowBytes;
     }
 
     @Override

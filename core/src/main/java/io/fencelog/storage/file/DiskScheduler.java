@@ -120,7 +120,7 @@ public final class DiskScheduler {
     }
 
     /** Also converts the remaining wait to the current rate, so that a kind does not wait for work that has ended. */
-    private void chargeBytes(DiskWork kind, long bytes) {
+    public void chargeBytes(DiskWork kind, long bytes) {
         WorkQueue queue = getQueue(kind);
         long waitNanos = Math.max(0, queue.dueNanos - time.getMonotonicNanos());
         double chargedBytes = bytes + waitNanos * queue.bytesPerSecond / 1e9;

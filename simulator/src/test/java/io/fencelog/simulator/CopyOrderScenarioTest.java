@@ -1,0 +1,108 @@
+package io.fencelog.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.Request;
+import io.fencelog.protocol.Setting;
+import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.CopyQueue;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The order and the rate in which replicas are copied. */
+class CopyOrderScenarioTest extends Scenario {
+    private static final int SHARD_COUNT = 12;
+
+    @Test
+    void leaderMovesTwoShardsAtATimeAndThoseWithAFailedVoterFirst() {
+        startCluster(Profile.createFixed(2 * SHARD_COUNT).withNodes(4, 3));
+        List<Integer> movingShards = listShards(2 * SHARD_COUNT).stream()
+                .filter(shard -> cluster.getMetadata().getPlacement(shard).containsAll(List.of(1, 2)))
+                .toList();
+        movingShards.forEach(shard -> callWithRetries(new Request.TransferLeader(1), shard));
+        int failedId = 4;
+        List<Integer> exposedShards = movingShards.stream()
+                .filter(shard -> cluster.getMetadata().getPlacement(shard).contains(failedId))
+                .toList();
+        assertThat(exposedShards).hasSizeGreaterThan(1).hasSizeLessThan(movingShards.size());
+        crashNodes(List.of(failedId));
+        events.runFor(1000);
+        List<Integer> startedShards = new ArrayList<>();
+
+        simulation.operator.replaceNode(2);
+        simulation.waitUntil("moves-start", () -> {
+            List<Integer> copyingShards = cluster.getNode(1).getReplicas().stream()
+                    .filter(replica -> replica.isLeading()
+                            && replica.getMembership().learners().contains(5))
+                    .map(Replica::getShard)
+                    .toList();
+            assertThat(copyingShards).hasSizeLessThanOrEqualTo(2);
+            copyingShards.stream()
+                    .filter(shard -> movingShards.contains(shard) && !startedShards.contains(shard))
+                    .forEach(startedShards::add);
+            return startedShards.size() == movingShards.size();
+        });
+
+        assertThat(startedShards.subList(0, exposedShards.size())).containsExactlyInAnyOrderElementsOf(exposedShards);
+    }
+
+    @Test
+    void emptyNodeCompletesAFewShardsBeforeItCopiesTheOthers() {
+        startCluster(Profile.createFixed(SHARD_COUNT));
+        commitPayments(300);
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 256 << 10);
+        restartEmpty();
+        simulation.pollUntil("snapshots-installed", () -> countIncompleteShards() == SHARD_COUNT);
+
+        simulation.pollUntil("first-shard-complete", () -> countIncompleteShards() < SHARD_COUNT);
+
+        assertThat(cluster.getNode(5).getReplicas())
+                .filteredOn(replica -> replica.getStatus().missingRecords() > 250)
+                .hasSizeGreaterThanOrEqualTo(SHARD_COUNT - CopyQueue.MAX_ACTIVE_SHARDS);
+    }
+
+    @Test
+    void recordsLargerThanAChunkAreCopiedAtTheTransferLimit() {
+        int bytesPerSecond = 32 << 10;
+        for (int index = 0; index < 60; index++) {
+            engine.submitPayment(Payment.createDeposit(simulation.context, SHARD, 4000));
+            simulation.waitUntil("payment-commits", engine::isSettled);
+        }
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, bytesPerSecond);
+        AtomicLong byteCount = new AtomicLong();
+        network.observePackets((packet, delivery) -> {
+            if (ChunkMessages.isReply(packet.message(), FetchHistory.class)) {
+                byteCount.addAndGet(
+                        ((CatchUpMessage.ChunkReply) packet.message()).chunk().bytes().length);
+            }
+        });
+        restartEmpty();
+        simulation.waitUntil("copy-starts", () -> byteCount.get() > 0);
+
+        events.runFor(4000);
+
+        assertThat(byteCount.get()).isBetween(3L * bytesPerSecond, 9L * bytesPerSecond / 2);
+    }
+
+    private void restartEmpty() {
+        events.runFor(500);
+        cluster.getNode(5).replaceDirectory(new MemoryDisk());
+        startNodes(List.of(5));
+    }
+
+    private long countIncompleteShards() {
+        return cluster.getNode(5).getReplicas().stream()
+                .filter(replica -> !replica.isHistoryComplete())
+                .count();
+    }
+
+    private static List<Integer> listShards(int shardCount) {
+        return IntStream.range(0, shardCount).boxed().toList();
+    }
+}
