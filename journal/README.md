@@ -87,6 +87,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Threads, scheduling and overload
 
 - [A machine runs several nodes](machines.md)
+- [Adding and removing nodes under load](changing-nodes.md)
 - [One event loop per node](one-event-loop.md)
 - [The parts of a replica hold `ReplicaCore`](replica-packages.md)
 - [Sockets on the event loop](server-event-loop.md)

@@ -34,6 +34,5 @@ A node without a zone beside zoned ones counted as one more zone. `init` and the
 
 - One JVM has not been compared with one process each on separate machines. The figures above are for processes, which `server --node` still runs.
 - The nodes divide the heap and the sizes of the apply and recovery pools. They do not divide the disk reserve or `catchUpBytesPerSecond`.
-- `node add`, `remove` and `drain` take one node, so a machine joins node by node, and a replica may move more than once.
 - `node move` registers a label without moving replicas; the next change of nodes does.
 - Placement does not yet prefer few peers, which would make packets larger.

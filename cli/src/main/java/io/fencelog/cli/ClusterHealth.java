@@ -1,7 +1,6 @@
 package io.fencelog.cli;
 
 import io.fencelog.node.metadata.Placement;
-import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaRole;
 import io.fencelog.replica.ReplicaStatus;
@@ -45,15 +44,7 @@ public record ClusterHealth(
                     .boxed()
                     .filter(shard -> !ledShards.contains(shard))
                     .toList();
-            warnings = Placement.findProblems(new ClusterMetadata(
-                    newest.clusterId(),
-                    newest.metadataVersion(),
-                    newest.shardCount(),
-                    newest.replicaCount(),
-                    newest.stateMachine(),
-                    newest.nodes(),
-                    newest.placement(),
-                    new TreeMap<>()));
+            warnings = Placement.findProblems(newest.toMetadata(new TreeMap<>()));
         }
         if (!leaderless.isEmpty()) {
             problems.add("shards without a leader: " + leaderless);

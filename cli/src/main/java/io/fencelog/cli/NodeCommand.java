@@ -5,18 +5,21 @@ import io.fencelog.cli.admin.NodeChanges;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.client.admin.ClusterAdmin;
 import io.fencelog.harness.cluster.LocalCluster;
+import io.fencelog.node.membership.ChangePlan;
 import io.fencelog.node.membership.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.config.ConfigFile;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -28,24 +31,41 @@ import picocli.CommandLine.Parameters;
         description = "Changes the cluster's nodes. Run an interrupted command again to resume it.",
         footer = {
             "Examples:",
+            "  fencelog node add --machine db6 --machine db7 --config cluster.yaml --servers db1:7410",
+            "  fencelog node remove 4 5 --dry-run",
             "  fencelog node replace 3",
             "  fencelog node replace 3 6 --config cluster.yaml --servers db1:7410"
         })
 final class NodeCommand {
-    private static final String NEW_ID_DESCRIPTION =
-            "The new node's ID. A local cluster defaults to the next unused one.";
+    private static final String DRY_RUN_DESCRIPTION =
+            "Prints the moves and the resulting use of heap and disk, and changes nothing. Exits 1 if the change would be refused.";
 
-    @Command(name = "add", description = "Adds a node and moves its share of replicas to it, or cancels its drain.")
-    void addNode(
+    @Command(
+            name = "add",
+            description =
+                    "Adds nodes and moves their share of replicas to them, or cancels their drains. A local cluster defaults to the next unused ID.")
+    int addNodes(
             @Mixin ProcedureOptions options,
-            @Mixin NewNodeOptions newNode,
-            @Parameters(paramLabel = "N", arity = "0..1", description = NEW_ID_DESCRIPTION) @Nullable
-                    Integer requestedId)
+            @Mixin NewNodeOptions newNodes,
+            @Mixin NodeSelection selection,
+            @Option(names = "--dry-run", description = DRY_RUN_DESCRIPTION) boolean isDryRun)
             throws IOException, InterruptedException {
+        NewNodeOptions.Request request =
+                new NewNodeOptions.Request(selection.getNodeIds(), selection.getMachines(), false);
         try (FencelogTransport transport = options.cluster.connectTransport()) {
             NodeChanges changes = options.createNodeChanges(transport);
-            int nodeId = newNode.joinNode(options.cluster, changes, requestedId, false, changes::addNode);
-            options.output.printResult(Map.of("added", nodeId), "Node " + nodeId + " has joined.");
+            if (isDryRun) {
+                List<NodeInfo> nodes = newNodes.selectNodes(options.cluster, changes, request);
+                ChangePlan plan = changes.planChange(nodes, List.of());
+                Set<Integer> unstartedIds = newNodes.startsNodes()
+                        ? nodes.stream().map(NodeInfo::id).collect(Collectors.toSet())
+                        : Set.of();
+                return PlanTable.printPlan(options.output, plan, plan.findBlockers(unstartedIds));
+            }
+            List<Integer> nodeIds = newNodes.joinNodes(options.cluster, changes, request, changes::addNodes);
+            changes.awaitJoined(nodeIds);
+            printNodes(options.output, "added", nodeIds, "Node %s has joined.", "Nodes %s have joined.");
+            return ExitCodes.SUCCESS;
         }
     }
 
@@ -73,21 +93,44 @@ final class NodeCommand {
         }
     }
 
-    @Command(name = "drain", description = "Moves every replica off a node.")
-    void drainNode(@Mixin ProcedureOptions options, @Parameters(paramLabel = "N") Integer nodeId)
+    @Command(name = "drain", description = "Moves every replica off nodes.")
+    int drainNodes(
+            @Mixin ProcedureOptions options,
+            @Mixin NodeSelection selection,
+            @Option(names = "--dry-run", description = DRY_RUN_DESCRIPTION) boolean isDryRun)
             throws IOException, InterruptedException {
         try (FencelogTransport transport = options.cluster.connectTransport()) {
-            options.createNodeChanges(transport).drainNode(nodeId);
-            options.output.printResult(Map.of("drained", nodeId), "Node " + nodeId + " is a member of no shard.");
+            NodeChanges changes = options.createNodeChanges(transport);
+            List<Integer> nodeIds = selection.selectIds(changes.readMetadata().nodes());
+            if (isDryRun) {
+                return printDrainPlan(options.output, changes, nodeIds);
+            }
+            changes.drainNodes(nodeIds);
+            printNodes(
+                    options.output,
+                    "drained",
+                    nodeIds,
+                    "Node %s is a member of no shard.",
+                    "Nodes %s are members of no shard.");
+            return ExitCodes.SUCCESS;
         }
     }
 
-    @Command(name = "remove", description = "Drains a node, removes it from the cluster and retires its ID.")
-    void removeNode(@Mixin ProcedureOptions options, @Parameters(paramLabel = "N") Integer nodeId)
+    @Command(name = "remove", description = "Drains nodes, removes them from the cluster and retires their IDs.")
+    int removeNodes(
+            @Mixin ProcedureOptions options,
+            @Mixin NodeSelection selection,
+            @Option(names = "--dry-run", description = DRY_RUN_DESCRIPTION) boolean isDryRun)
             throws IOException, InterruptedException {
         try (FencelogTransport transport = options.cluster.connectTransport()) {
-            completeRemoval(options.cluster, options.createNodeChanges(transport), nodeId);
-            options.output.printResult(Map.of("removed", nodeId), "Node " + nodeId + " is removed.");
+            NodeChanges changes = options.createNodeChanges(transport);
+            List<Integer> nodeIds = selection.selectIds(changes.readMetadata().nodes());
+            if (isDryRun) {
+                return printDrainPlan(options.output, changes, nodeIds);
+            }
+            completeRemoval(options.cluster, changes, nodeIds);
+            printNodes(options.output, "removed", nodeIds, "Node %s is removed.", "Nodes %s are removed.");
+            return ExitCodes.SUCCESS;
         }
     }
 
@@ -98,7 +141,12 @@ final class NodeCommand {
             @Mixin ProcedureOptions options,
             @Mixin NewNodeOptions newNode,
             @Parameters(index = "0", paramLabel = "OLD", description = "The node to remove.") Integer oldNodeId,
-            @Parameters(index = "1", paramLabel = "NEW", arity = "0..1", description = NEW_ID_DESCRIPTION) @Nullable
+            @Parameters(
+                            index = "1",
+                            paramLabel = "NEW",
+                            arity = "0..1",
+                            description = "The new node's ID. A local cluster defaults to the next unused one.")
+                    @Nullable
                     Integer requestedId)
             throws IOException, InterruptedException {
         try (FencelogTransport transport = options.cluster.connectTransport()) {
@@ -109,16 +157,16 @@ final class NodeCommand {
                     .filter(node -> !node.draining())
                     .isPresent();
             if (holdsReplicas || requestedId != null) {
-                result.put(
-                        "added",
-                        newNode.joinNode(
-                                options.cluster,
-                                changes,
-                                requestedId,
-                                true,
-                                node -> changes.replaceNode(oldNodeId, node)));
+                List<Integer> addedIds = newNode.joinNodes(
+                        options.cluster,
+                        changes,
+                        new NewNodeOptions.Request(
+                                Stream.ofNullable(requestedId).toList(), List.of(), true),
+                        nodes -> changes.replaceNode(oldNodeId, nodes.get(0)));
+                changes.awaitJoined(addedIds);
+                result.put("added", addedIds.get(0));
             }
-            completeRemoval(options.cluster, changes, oldNodeId);
+            completeRemoval(options.cluster, changes, List.of(oldNodeId));
             options.output.printResult(
                     result,
                     "Node " + oldNodeId + " is removed; the nodes are "
@@ -131,55 +179,75 @@ final class NodeCommand {
     @Command(
             name = "safe-to-stop",
             description =
-                    "Exits 0 if every shard keeps a healthy majority without a node or a machine, and 1 otherwise.")
-    int checkSafeToStop(
-            @Mixin ClusterOptions cluster,
-            @Mixin Output output,
-            @Option(
-                            names = "--machine",
-                            paramLabel = "NAME",
-                            description = "Checks all nodes of this machine, in place of N.")
-                    @Nullable
-                    String machine,
-            @Parameters(paramLabel = "N", arity = "0..1") @Nullable Integer nodeId)
+                    "Exits 0 if every shard keeps a healthy majority without some nodes or machines, and 1 otherwise.")
+    int checkSafeToStop(@Mixin ClusterOptions cluster, @Mixin Output output, @Mixin NodeSelection selection)
             throws IOException, InterruptedException {
-        if ((nodeId == null) == (machine == null)) {
-            throw new UsageException("expected exactly one of a node ID and --machine");
+        if (selection.isEmpty()) {
+            throw new UsageException("expected node IDs or --machine");
         }
         try (FencelogTransport transport = cluster.connectTransport()) {
-            ClusterWatcher watcher = ProcedureOptions.createWatcher(cluster, Duration.ZERO);
             ClusterMetadata metadata = transport.getMetadata();
-            Object subject = machine == null ? Objects.requireNonNull(nodeId) : machine;
-            List<String> blockers = machine == null
-                    ? watcher.findStopBlockers(metadata, Objects.requireNonNull(nodeId))
-                    : watcher.findStopBlockers(metadata, NodeInfo.selectMachine(metadata.nodes(), machine));
+            List<String> blockers = ProcedureOptions.createWatcher(cluster, Duration.ZERO)
+                    .findStopBlockers(
+                            metadata,
+                            selection.selectIds(metadata.nodes()).stream()
+                                    .map(nodeId -> ClusterWatcher.getNode(metadata, nodeId))
+                                    .toList());
+            boolean namesNodes = selection.getMachines().isEmpty();
+            Object subject = unwrapSingle(namesNodes ? selection.getNodeIds() : selection.getMachines());
             output.printResult(
-                    Map.of(
-                            machine == null ? "node" : "machine",
-                            subject,
-                            "safe",
-                            blockers.isEmpty(),
-                            "reasons",
-                            blockers),
-                    (machine == null ? "Node " : "Machine ")
-                            + subject
+                    Map.of(namesNodes ? "node" : "machine", subject, "safe", blockers.isEmpty(), "reasons", blockers),
+                    (namesNodes ? "Node" : "Machine")
+                            + (subject instanceof List ? "s %s are" : " %s is").formatted(subject)
                             + (blockers.isEmpty()
-                                    ? " is safe to stop."
-                                    : " is not safe to stop: " + MembershipChecks.summarizeBlockers(blockers)));
+                                    ? " safe to stop."
+                                    : " not safe to stop: " + MembershipChecks.summarizeBlockers(blockers)));
             return ExitCodes.of(blockers.isEmpty());
         }
     }
 
-    /** Removes a node from the metadata and then from a local cluster's processes, unless the first step is done. */
-    private static void completeRemoval(ClusterOptions cluster, NodeChanges changes, int nodeId)
+    private static int printDrainPlan(Output output, NodeChanges changes, List<Integer> nodeIds)
+            throws InterruptedException {
+        ChangePlan plan = changes.planChange(List.of(), nodeIds);
+        return PlanTable.printPlan(
+                output,
+                plan,
+                Stream.concat(changes.findDrainRefusals(nodeIds).stream(), plan.findBlockers(Set.of()).stream())
+                        .toList());
+    }
+
+    private static void printNodes(
+            Output output, String key, List<Integer> nodeIds, String singularFormat, String pluralFormat) {
+        Object subject = unwrapSingle(nodeIds);
+        output.printResult(
+                Map.of(key, subject), (nodeIds.size() == 1 ? singularFormat : pluralFormat).formatted(subject));
+    }
+
+    private static Object unwrapSingle(List<?> values) {
+        return values.size() == 1 ? values.get(0) : values;
+    }
+
+    /** Removes nodes from the metadata and then from a local cluster's processes. An interrupted command may have removed some. */
+    private static void completeRemoval(ClusterOptions cluster, NodeChanges changes, List<Integer> nodeIds)
             throws IOException, InterruptedException {
-        Optional<LocalCluster> owner = Optional.ofNullable(cluster.findLocalCluster())
-                .filter(local -> local.getNodes().stream().anyMatch(node -> node.id() == nodeId));
-        if (owner.isEmpty() || changes.readMetadata().findNode(nodeId).isPresent()) {
-            changes.removeNode(nodeId);
-        }
-        if (owner.isPresent()) {
-            owner.get().unconfigureNode(nodeId);
+        LocalCluster local = cluster.findLocalCluster();
+        List<Integer> localIds = local == null
+                ? List.of()
+                : local.getNodes().stream()
+                        .map(NodeInfo::id)
+                        .filter(nodeIds::contains)
+                        .toList();
+        ClusterMetadata metadata = changes.readMetadata();
+        changes.removeNodes(nodeIds.stream()
+                .filter(nodeId -> metadata.findNode(nodeId).isPresent()
+                        || !(localIds.contains(nodeId) || (nodeIds.size() > 1 && metadata.isRetired(nodeId))))
+                .toList());
+        if (local != null) {
+            try (Closeable unused = local.lockConfig()) {
+                for (int nodeId : localIds) {
+                    local.unconfigureNode(nodeId);
+                }
+            }
         }
     }
 }

@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.node.flow.FlowStatus;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
 import io.fencelog.replica.ReplicaStatus;
@@ -28,4 +29,5 @@ public record NodeStatus(
         List<Integer> unreachablePeers,
         List<String> problems,
         List<ReplicaStatus> replicas,
-        boolean diskFull) {}
+        boolean diskFull,
+        NodeCapacity capacity) {}

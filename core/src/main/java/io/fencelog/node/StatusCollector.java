@@ -9,6 +9,7 @@ import io.fencelog.node.enrollment.Enrollment;
 import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.FlowStatus;
 import io.fencelog.node.health.HealthMonitor;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.node.peer.ClusterClock;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.node.peer.StateLimit;
@@ -71,6 +72,11 @@ final class StatusCollector {
         if (metadataStore.getMetadata().version() == 0) {
             problems.add("the data directory is empty and no peer has answered; a new cluster needs `fencelog init`");
         }
+        if (metadataStore.getMetadata().isRetired(localNodeId)
+                && !replicas.getAll().isEmpty()) {
+            problems.add("this node was removed before it could delete "
+                    + replicas.getAll().size() + " replicas; stop it, and move its data directory away");
+        }
         List<LostHistoryFile> lostFiles = storage.getLostHistory().getFiles();
         for (LostHistoryFile file : lostFiles) {
             problems.add(
@@ -96,7 +102,8 @@ final class StatusCollector {
                 peerIds.stream().filter(peerId -> !peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
                 replicas.getAll().stream().map(Replica::getStatus).toList(),
-                storage.isFull());
+                storage.isFull(),
+                NodeCapacity.measure(tuning.maxStateBytes(), storage, replicas.getAll()));
     }
 
     /** Not a problem of the replicas, which would also block restarts and changes of membership. */

@@ -62,6 +62,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final Checkpointer checkpointer;
     private final List<Scrubber> scrubbers;
     private final LostHistory lostHistory;
+    private long volumeId;
 
     /** Stands in for all executors after {@link #openOffline}; otherwise empty. */
     private Queue<Runnable> offlineTasks = new ArrayDeque<>();
@@ -245,6 +246,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
             finishBoot(scan.retainedIdentityCopy);
         }
         space.setFreeBytes(context.disk.getFreeBytes());
+        volumeId = context.disk.getVolumeId();
     }
 
     /** Changes the fingerprint of an older format's identity file, so the marker's record must be durable by now. */
@@ -360,6 +362,16 @@ public final class DiskStorage implements Storage, AutoCloseable {
     @Override
     public DiskScheduler getScheduler() {
         return context.scheduler;
+    }
+
+    @Override
+    public long getSpareBytes() {
+        return space.getSpareBytes();
+    }
+
+    @Override
+    public long getVolumeId() {
+        return volumeId;
     }
 
     @Override

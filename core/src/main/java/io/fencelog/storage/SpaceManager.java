@@ -57,6 +57,10 @@ final class SpaceManager {
         unmeasuredBytes += bytes;
     }
 
+    long getSpareBytes() {
+        return freeBytes - headroomBytes - unmeasuredBytes - options.reserveBytes();
+    }
+
     long getFreeBytes() {
         return freeBytes;
     }

@@ -66,6 +66,12 @@ public interface Storage {
 
     boolean hasSpaceFor(ReserveLevel level);
 
+    /** Returns the free space above the reserve, which is negative if {@link #isFull}. */
+    long getSpareBytes();
+
+    /** See {@link io.fencelog.storage.disk.Disk#getVolumeId}. */
+    long getVolumeId();
+
     /** Returns whether {@code bytes} fit in {@code level}. If so, they count as used until the next measurement. */
     boolean tryClaimSpace(ReserveLevel level, long bytes);
 

@@ -95,6 +95,11 @@ final class DelayingDisk implements Disk {
     }
 
     @Override
+    public long getVolumeId() throws IOException {
+        return disk.getVolumeId();
+    }
+
+    @Override
     public long getFreeBytes() throws IOException {
         return disk.getFreeBytes();
     }

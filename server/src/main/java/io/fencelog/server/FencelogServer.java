@@ -171,7 +171,7 @@ public final class FencelogServer implements AutoCloseable {
         } finally {
             recoveryExecutor.shutdown();
         }
-        runtime.setMoveGuard(BackgroundThreads.awaitResult(http).getMoveGuard());
+        runtime.setChangeGuard(BackgroundThreads.awaitResult(http).getChangeGuard());
         return runtime;
     }
 

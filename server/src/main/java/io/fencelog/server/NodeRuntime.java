@@ -19,7 +19,7 @@ import io.fencelog.replica.core.Tuning;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
-import io.fencelog.server.http.MoveGuard;
+import io.fencelog.server.http.ChangeGuard;
 import io.fencelog.server.net.CallAuthorizer;
 import io.fencelog.server.net.ClientTransport;
 import io.fencelog.server.net.ConnectionLimit;
@@ -120,8 +120,8 @@ final class NodeRuntime implements NodeService {
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
     }
 
-    void setMoveGuard(MoveGuard guard) {
-        authorizer.setMoveCheck(guard::findRefusal);
+    void setChangeGuard(ChangeGuard guard) {
+        authorizer.setChangeCheck(guard::findRefusal);
     }
 
     /** Binds both ports. Clients wait in the kernel's backlog until {@link #startNode} is done. */

@@ -2,6 +2,7 @@ package io.fencelog.server;
 
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
@@ -41,7 +42,8 @@ final class StatusPublisher {
                 List.of(),
                 List.of("recovering the data directory"),
                 List.of(),
-                false);
+                false,
+                NodeCapacity.UNKNOWN);
         published = new ServerStatus(recovering, recovering.health(), Phase.STARTING, 0, 0);
     }
 

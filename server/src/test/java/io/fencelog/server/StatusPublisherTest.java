@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.TimeSource;
@@ -57,7 +58,8 @@ class StatusPublisherTest {
                 List.of(),
                 List.of(),
                 List.of(),
-                false);
+                false,
+                NodeCapacity.UNKNOWN);
         runTicks(publisher, status, 1);
 
         nowMillis += 1500;

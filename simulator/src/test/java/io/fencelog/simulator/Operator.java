@@ -102,7 +102,7 @@ final class Operator {
         return SimulatedCluster.createNodeInfo(node.id);
     }
 
-    private void sendChange(MetadataChange change) {
+    void sendChange(MetadataChange change) {
         sendChange(change, () -> {});
     }
 

@@ -43,7 +43,8 @@ final class StopChecker {
                         status.health(),
                         status.diskLagMillis(),
                         status.unreachablePeers(),
-                        status.replicas()))
+                        status.replicas(),
+                        status.capacity()))
                 .toList();
         List<String> blockers =
                 new MembershipChecks(context.profile().shardCount(), observations).findStopBlockers(nodeId);

@@ -7,6 +7,7 @@ import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,7 +15,7 @@ import java.util.stream.Collectors;
 
 /** Evaluates conditions on the status of all nodes, and reports progress while it waits for one. */
 public final class ClusterWatcher {
-    private static final long POLL_MILLIS = 200;
+    static final long POLL_MILLIS = 200;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final StatusClient statusClient;
@@ -23,7 +24,8 @@ public final class ClusterWatcher {
 
     @FunctionalInterface
     interface Condition {
-        List<String> findBlockers(MembershipChecks checks) throws InterruptedException;
+        /** {@code metadata} has the newest nodes and placement that any node reports, since other commands may change them. */
+        List<String> findBlockers(MembershipChecks checks, ClusterMetadata metadata) throws InterruptedException;
     }
 
     /** {@code timeout} limits each wait, and {@code progress} receives lines for the operator. */
@@ -31,11 +33,6 @@ public final class ClusterWatcher {
         this.statusClient = statusClient;
         this.timeout = timeout;
         this.progress = progress;
-    }
-
-    /** Returns one reason for each shard that would have no healthy majority without the node. */
-    public List<String> findStopBlockers(ClusterMetadata metadata, int nodeId) throws InterruptedException {
-        return findStopBlockers(metadata, List.of(getNode(metadata, nodeId)));
     }
 
     /** Returns one reason for each shard that would have no healthy majority without all of {@code nodes}. */
@@ -50,7 +47,7 @@ public final class ClusterWatcher {
         return createChecks(metadata, fetchReports(metadata.nodes()));
     }
 
-    static NodeInfo getNode(ClusterMetadata metadata, int nodeId) {
+    public static NodeInfo getNode(ClusterMetadata metadata, int nodeId) {
         return metadata.findNode(nodeId)
                 .orElseThrow(() -> new OperationException("node=" + nodeId + " is not in the cluster; expected one of "
                         + metadata.nodes().stream().map(NodeInfo::id).toList()));
@@ -68,9 +65,11 @@ public final class ClusterWatcher {
     void awaitCondition(String condition, ClusterMetadata metadata, Condition check) throws InterruptedException {
         long startNanos = System.nanoTime();
         long nextProgressNanos = 0;
+        ClusterMetadata newest = metadata;
         while (true) {
-            List<StatusReport> reports = fetchReports(metadata.nodes());
-            List<String> blockers = check.findBlockers(createChecks(metadata, reports));
+            List<StatusReport> reports = fetchReports(newest.nodes());
+            newest = selectNewest(newest, reports);
+            List<String> blockers = check.findBlockers(createChecks(newest, reports), newest);
             if (blockers.isEmpty()) {
                 return;
             }
@@ -87,6 +86,15 @@ public final class ClusterWatcher {
             }
             Thread.sleep(POLL_MILLIS);
         }
+    }
+
+    private static ClusterMetadata selectNewest(ClusterMetadata known, List<StatusReport> reports) {
+        return reports.stream()
+                .filter(report ->
+                        report.clusterId().equals(known.clusterId()) && report.metadataVersion() > known.version())
+                .max(Comparator.comparingLong(StatusReport::metadataVersion))
+                .map(report -> report.toMetadata(known.settings()))
+                .orElse(known);
     }
 
     private static MembershipChecks createChecks(ClusterMetadata metadata, List<StatusReport> reports) {

@@ -2,13 +2,21 @@ package io.fencelog.cli.admin;
 
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.admin.ClusterAdmin;
+import io.fencelog.node.membership.ChangePlan;
 import io.fencelog.node.membership.MembershipChecks;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.admin.MetadataChange;
+import io.fencelog.server.status.StatusReport;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Adds, drains, replaces and removes nodes, and waits until the shards have followed. */
 public final class NodeChanges {
+    private static final int MAX_IDLE_POLLS = 25;
+
     private final ClusterAdmin admin;
     private final ClusterWatcher watcher;
 
@@ -21,14 +29,47 @@ public final class NodeChanges {
         return Futures.await(admin.readMetadata());
     }
 
-    /** Adds a running node, or cancels its drain. Returns when it is a voter of every shard that is placed on it. */
-    public void addNode(NodeInfo node) throws InterruptedException {
+    /**
+     * Returns the plan of a change, and commits nothing. Nodes that have already been added or drained are left out.
+     *
+     * @throws IllegalArgumentException if the change is invalid
+     */
+    public ChangePlan planChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) {
         ClusterMetadata metadata = readMetadata();
-        if (!metadata.nodes().contains(node)) {
-            checkRunning(node, metadata);
-            Futures.await(admin.addNode(node));
+        return createPlan(metadata, createChange(metadata, addedNodes, drainedIds));
+    }
+
+    /** Returns why a shard depends on the nodes for its majority while another voter has failed. */
+    public List<String> findDrainRefusals(List<Integer> nodeIds) throws InterruptedException {
+        ClusterMetadata metadata = readMetadata();
+        List<Integer> holderIds = createChange(metadata, List.of(), nodeIds).drainedIds();
+        if (holderIds.isEmpty()) {
+            return List.of();
         }
-        awaitJoined(node.id());
+        MembershipChecks checks = watcher.probeCluster(metadata);
+        return holderIds.stream()
+                .flatMap(nodeId -> Stream.of(checks.findDrainBlockers(nodeId))
+                        .filter(blockers -> !blockers.isEmpty())
+                        .map(blockers -> MembershipChecks.describeRefusal("drain", nodeId, blockers)))
+                .toList();
+    }
+
+    /** Commits the addition of running nodes, or cancels their drains. {@link #awaitJoined} follows. */
+    public void addNodes(List<NodeInfo> nodes) {
+        commitChange(nodes, List.of());
+    }
+
+    /** Returns when the nodes are voters of every shard that is placed on them. */
+    public void awaitJoined(List<Integer> nodeIds) throws InterruptedException {
+        for (int nodeId : nodeIds) {
+            watcher.awaitCondition("node " + nodeId + " has joined", readMetadata(), (checks, newest) -> {
+                if (newest.findNode(nodeId).filter(node -> !node.draining()).isEmpty()) {
+                    throw new OperationException(
+                            "node " + nodeId + " was drained by another command before it had joined");
+                }
+                return checks.findJoinBlockers(nodeId, newest);
+            });
+        }
     }
 
     /** Registers another address for a node, unless a shard depends on that node for its majority. Its zone cannot change. */
@@ -36,34 +77,44 @@ public final class NodeChanges {
         Futures.await(admin.moveNode(node));
     }
 
-    /** Moves every replica off a node, unless a shard depends on it for its majority. */
-    public void drainNode(int nodeId) throws InterruptedException {
-        ClusterMetadata metadata = readMetadata();
-        if (!ClusterWatcher.getNode(metadata, nodeId).draining()) {
-            checkNoBlockers("drain", nodeId, watcher.probeCluster(metadata).findDrainBlockers(nodeId));
-            Futures.await(admin.drainNode(nodeId));
+    /** Moves every replica off the nodes in one change, unless a shard depends on one of them for its majority. */
+    public void drainNodes(List<Integer> nodeIds) throws InterruptedException {
+        findDrainRefusals(nodeIds).stream().findFirst().ifPresent(refusal -> {
+            throw new OperationException(refusal);
+        });
+        commitChange(List.of(), nodeIds);
+        for (int nodeId : nodeIds) {
+            watcher.awaitCondition("node " + nodeId + " is drained", readMetadata(), (checks, newest) -> {
+                if (newest.findNode(nodeId).filter(node -> !node.draining()).isPresent()) {
+                    throw new OperationException("the drain of node " + nodeId + " was cancelled by another command");
+                }
+                return findDrainBlockers(checks, nodeId);
+            });
         }
-        watcher.awaitCondition("node " + nodeId + " is drained", metadata, checks -> findDrainBlockers(checks, nodeId));
     }
 
-    /** Drains a node and deletes it from the metadata. */
-    public void removeNode(int nodeId) throws InterruptedException {
-        drainNode(nodeId);
-        Futures.await(admin.removeNode(nodeId));
+    /** Drains the nodes, and deletes them from the metadata. */
+    public void removeNodes(List<Integer> nodeIds) throws InterruptedException {
+        drainNodes(nodeIds);
+        for (NodeInfo node : readMetadata().nodes()) {
+            if (nodeIds.contains(node.id())) {
+                awaitDeletion(node);
+                Futures.await(admin.removeNode(node.id()));
+            }
+        }
     }
 
-    /** Moves the replicas of {@code oldNodeId}, which may have failed, to a running node. {@link #removeNode} follows. */
-    public void replaceNode(int oldNodeId, NodeInfo node) throws InterruptedException {
+    /** Commits the move of the replicas of {@code oldNodeId}, which may have failed, to a running node. {@link #removeNodes} follows. */
+    public void replaceNode(int oldNodeId, NodeInfo node) {
         if (oldNodeId == node.id()) {
             throw new OperationException("node=" + oldNodeId + " cannot replace itself; choose an unused ID");
         }
         ClusterMetadata metadata = readMetadata();
         if (!ClusterWatcher.getNode(metadata, oldNodeId).draining()
                 || !metadata.nodes().contains(node)) {
-            checkRunning(node, metadata);
+            checkPlan(createPlan(metadata, new MetadataChange.ReplaceNode(metadata.version(), oldNodeId, node)));
             Futures.await(admin.replaceNode(oldNodeId, node));
         }
-        awaitJoined(node.id());
     }
 
     /** Returns whether the node has yet to become a voter of a shard that is placed on it. */
@@ -75,16 +126,71 @@ public final class NodeChanges {
                         !Futures.await(admin.readMembership(shard)).voters().contains(nodeId));
     }
 
-    private static void checkNoBlockers(String action, int nodeId, List<String> blockers) {
-        if (!blockers.isEmpty()) {
-            throw new OperationException(MembershipChecks.describeRefusal(action, nodeId, blockers));
+    private void commitChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) {
+        ClusterMetadata metadata = readMetadata();
+        MetadataChange.ChangeNodes change = createChange(metadata, addedNodes, drainedIds);
+        if (!change.addedNodes().isEmpty() || !change.drainedIds().isEmpty()) {
+            checkPlan(createPlan(metadata, change));
+            Futures.await(admin.changeNodes(change.addedNodes(), change.drainedIds()));
         }
     }
 
-    private void awaitJoined(int nodeId) throws InterruptedException {
-        ClusterMetadata metadata = readMetadata();
-        watcher.awaitCondition(
-                "node " + nodeId + " has joined", metadata, checks -> checks.findJoinBlockers(nodeId, metadata));
+    private static MetadataChange.ChangeNodes createChange(
+            ClusterMetadata metadata, List<NodeInfo> addedNodes, List<Integer> drainedIds) {
+        return new MetadataChange.ChangeNodes(
+                metadata.version(),
+                addedNodes.stream()
+                        .filter(node -> !metadata.nodes().contains(node))
+                        .toList(),
+                drainedIds.stream()
+                        .filter(nodeId ->
+                                !ClusterWatcher.getNode(metadata, nodeId).draining())
+                        .toList());
+    }
+
+    private ChangePlan createPlan(ClusterMetadata metadata, MetadataChange.NodeSetChange change) {
+        change.checkAddedNodes(metadata.nodes());
+        List<StatusReport> reports = new ArrayList<>(watcher.fetchReports(metadata.nodes()));
+        // One at a time, because a mistyped address may belong to another cluster.
+        change.listAddedNodes().stream()
+                .filter(node -> metadata.findNode(node.id()).isEmpty())
+                .forEach(node -> reports.addAll(watcher.fetchReports(List.of(node))));
+        return new ChangePlan(
+                metadata,
+                change,
+                reports.stream()
+                        .filter(report -> report.clusterId().equals(metadata.clusterId()))
+                        .map(StatusReport::toObservation)
+                        .toList());
+    }
+
+    /** The cluster checks the same, but lets a client retry until its deadline. */
+    private void checkPlan(ChangePlan plan) {
+        List<String> blockers = plan.findBlockers(Set.of());
+        if (!blockers.isEmpty()) {
+            throw new OperationException(ChangePlan.describeRefusal(blockers));
+        }
+        plan.findWarnings().forEach(warning -> watcher.reportProgress("warning: " + warning));
+    }
+
+    /** No peer answers a removed node, so it must delete its replicas before. The wait ends when it makes no progress. */
+    private void awaitDeletion(NodeInfo node) throws InterruptedException {
+        long minCount = Long.MAX_VALUE;
+        for (int idlePollCount = 0; idlePollCount < MAX_IDLE_POLLS; idlePollCount++) {
+            long replicaCount = watcher.fetchReports(List.of(node)).stream()
+                    .flatMap(StatusReport::streamReplicas)
+                    .count();
+            if (replicaCount == 0) {
+                return;
+            }
+            if (replicaCount < minCount) {
+                minCount = replicaCount;
+                idlePollCount = 0;
+            }
+            Thread.sleep(ClusterWatcher.POLL_MILLIS);
+        }
+        watcher.reportProgress("warning: node %d has not deleted %d replicas; stop it, and move its data directory away"
+                .formatted(node.id(), minCount));
     }
 
     /** Status shows a membership before it commits, so the shards themselves confirm the end of a drain. */
@@ -96,16 +202,5 @@ public final class NodeChanges {
         return Futures.await(admin.findMemberShards(nodeId)).stream()
                 .map(shard -> "shard " + shard + " has yet to commit the removal")
                 .toList();
-    }
-
-    /** A mistyped address would otherwise enter the metadata, and use up the node's ID. */
-    private void checkRunning(NodeInfo node, ClusterMetadata metadata) {
-        if (watcher.fetchReports(List.of(node)).stream()
-                .noneMatch(report ->
-                        report.node() == node.id() && report.clusterId().equals(metadata.clusterId()))) {
-            throw new OperationException(
-                    "node %d of clusterId=%s does not answer at %s:%d; start it on an empty data directory first"
-                            .formatted(node.id(), metadata.clusterId(), node.host(), node.httpPort()));
-        }
     }
 }

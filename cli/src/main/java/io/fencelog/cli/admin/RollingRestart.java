@@ -65,7 +65,7 @@ public final class RollingRestart {
     private void restartGroup(String name, List<NodeInfo> nodes, ClusterMetadata metadata)
             throws IOException, InterruptedException {
         watcher.awaitCondition(
-                name + " is safe to stop", metadata, unprobed -> watcher.findStopBlockers(metadata, nodes));
+                name + " is safe to stop", metadata, (unprobed, newest) -> watcher.findStopBlockers(newest, nodes));
         watcher.reportProgress("restarting " + name);
         long requestNanos = System.nanoTime();
         restarter.restartNode(nodes.get(0));
@@ -74,7 +74,7 @@ public final class RollingRestart {
             watcher.awaitCondition(
                     "node " + node.id() + " has restarted",
                     metadata,
-                    checks -> findRestartBlockers(node, requestNanos));
+                    (checks, newest) -> findRestartBlockers(node, requestNanos));
         }
         for (NodeInfo node : nodes) {
             awaitRecovery(node.id(), metadata);
@@ -83,13 +83,15 @@ public final class RollingRestart {
 
     private void awaitRecovery(int nodeId, ClusterMetadata metadata) throws InterruptedException {
         watcher.awaitCondition(
-                "node " + nodeId + " has recovered", metadata, checks -> checks.findJoinBlockers(nodeId, metadata));
+                "node " + nodeId + " has recovered",
+                metadata,
+                (checks, newest) -> checks.findJoinBlockers(nodeId, newest));
         if (metadata.getSetting(Setting.LEADER_BALANCING) != 0) {
             // Otherwise the next stops would gather all leaders on the few nodes that have finished warming up.
             watcher.awaitCondition(
                     "node " + nodeId + " leads its shards",
                     metadata,
-                    checks -> checks.findLeadershipBlockers(nodeId, metadata));
+                    (checks, newest) -> checks.findLeadershipBlockers(nodeId, newest));
         }
     }
 

@@ -7,6 +7,7 @@ import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogClient;
 import io.fencelog.client.admin.ClusterAdmin;
+import io.fencelog.node.membership.ChangePlan;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.server.config.TuningKey;
@@ -19,11 +20,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -77,14 +80,14 @@ class AdministrationTest {
                 client.append(findKeyOfOtherShard(), new byte[] {42}).join();
         cluster.crashNode(1);
         changes.replaceNode(1, cluster.startNewNode().toNodeInfo());
-        changes.removeNode(1);
+        changes.removeNodes(List.of(1));
         NodeInfo fifth = cluster.startNewNode().toNodeInfo();
         admin.replaceNode(2, fifth).join(); // The first step alone, as after an interrupted command.
         changes.replaceNode(2, fifth);
-        changes.removeNode(2);
+        changes.removeNodes(List.of(2));
         cluster.crashNode(2);
         changes.replaceNode(3, cluster.startNewNode().toNodeInfo());
-        changes.removeNode(3);
+        changes.removeNodes(List.of(3));
         cluster.crashNode(3);
 
         assertThat(changes.readMetadata().nodes()).extracting(NodeInfo::id).containsExactly(4, 5, 6);
@@ -141,14 +144,80 @@ class AdministrationTest {
     }
 
     @Test
+    void addsAndRemovesSeveralNodesInOneChangeThatFollowsItsPlan() throws Exception {
+        NodeInfo[] added = {
+            cluster.startNewNode().toNodeInfo(),
+            cluster.startNewNode().toNodeInfo(),
+            cluster.startNewNode().toNodeInfo()
+        };
+        ClusterMetadata before = changes.readMetadata();
+        ChangePlan plan = changes.planChange(List.of(added), List.of());
+        assertThat(changes.readMetadata().nodes()).isEqualTo(before.nodes());
+
+        addNodes(added);
+
+        ClusterMetadata after = changes.readMetadata();
+        assertThat(plan.listMoves())
+                .isNotEmpty()
+                .allSatisfy(move -> assertThat(after.getPlacement(move.shard()))
+                        .containsAll(move.to())
+                        .doesNotContainAnyElementsOf(move.from()));
+
+        changes.removeNodes(List.of(1, 2, 3));
+
+        assertThat(admin.readMembership(0).join().voters()).containsExactlyInAnyOrder(4, 5, 6);
+        assertThat(watcher.fetchReports(before.nodes()))
+                .as("the removed nodes, which still run")
+                .hasSize(3)
+                .allSatisfy(report -> assertThat(report.streamReplicas()).isEmpty());
+    }
+
+    @Test
+    void additionEndsAlthoughALaterChangeTakesItsReplicas() throws Exception {
+        NodeInfo fourth = cluster.startNewNode().toNodeInfo();
+        changes.addNodes(List.of(fourth));
+        changes.drainNodes(List.of(1));
+        ClusterMetadata outdated = changes.readMetadata();
+        addNodes(
+                cluster.startNewNode().toNodeInfo(),
+                cluster.startNewNode().toNodeInfo(),
+                cluster.startNewNode().toNodeInfo());
+        changes.removeNodes(List.of(2));
+        ClusterMetadata current = changes.readMetadata();
+        assertThat(outdated.placement().keySet())
+                .anyMatch(shard -> !current.getPlacement(shard).contains(4));
+
+        watcher.awaitCondition("node 4 has joined", outdated, (checks, newest) -> checks.findJoinBlockers(4, newest));
+    }
+
+    @Test
+    void refusesToMoveReplicasToAFailedNodeUnlessTheChangeRemovesItToo() throws Exception {
+        addNodes(
+                cluster.startNewNode().toNodeInfo(),
+                cluster.startNewNode().toNodeInfo(),
+                cluster.startNewNode().toNodeInfo());
+        ChangePlan.Move move =
+                changes.planChange(List.of(), List.of(6)).listMoves().get(0);
+        int receiverId = move.to().get(0);
+        cluster.crashNode(receiverId);
+
+        assertThat(changes.planChange(List.of(), List.of(6)).findBlockers(Set.of()))
+                .singleElement()
+                .asString()
+                .contains("node " + receiverId + " would receive", "does not answer");
+        assertThat(changes.planChange(List.of(), List.of(6, receiverId)).findBlockers(Set.of()))
+                .noneMatch(blocker -> blocker.contains("does not answer"));
+    }
+
+    @Test
     void drainedNodeCanBeAddedAgain() throws Exception {
         NodeInfo first = changes.readMetadata().nodes().get(0);
-        changes.addNode(cluster.startNewNode().toNodeInfo());
-        changes.drainNode(1);
+        addNodes(cluster.startNewNode().toNodeInfo());
+        changes.drainNodes(List.of(1));
         assertThat(admin.findMemberShards(1).join()).isEmpty();
 
-        changes.addNode(first);
-        changes.removeNode(4);
+        addNodes(first);
+        changes.removeNodes(List.of(4));
 
         assertThat(admin.findMemberShards(1).join()).containsExactly(-1, 0, 1);
     }
@@ -159,8 +228,8 @@ class AdministrationTest {
         NodeInfo stopped = cluster.startNewNode().toNodeInfo();
         cluster.crashNode(stopped.id());
 
-        assertThatThrownBy(() -> changes.addNode(stopped)).hasMessageContaining("does not answer");
-        assertThatThrownBy(() -> changes.drainNode(9))
+        assertThatThrownBy(() -> addNodes(stopped)).hasMessageContaining("does not answer");
+        assertThatThrownBy(() -> changes.drainNodes(List.of(9)))
                 .hasMessage("node=9 is not in the cluster; expected one of [1, 2, 3]");
         assertThatThrownBy(() -> admin.drainNode(1).join()).hasMessageContaining("add a node first");
         assertThatThrownBy(() -> admin.removeNode(1).join())
@@ -169,7 +238,7 @@ class AdministrationTest {
                 .hasMessageContaining("retentionBytes=-1 is below the minimum of 0");
         cluster.crashNode(3);
         cluster.awaitReady();
-        assertThatThrownBy(() -> changes.removeNode(1))
+        assertThatThrownBy(() -> changes.removeNodes(List.of(1)))
                 .hasMessageContaining("would have 1 healthy voters; a majority is 2");
         assertThat(changes.readMetadata()).isEqualTo(metadata);
     }
@@ -225,6 +294,11 @@ class AdministrationTest {
                 .isInstanceOf(OperationException.class)
                 .hasMessageContaining("node 1 has restarted: its previous process still runs");
         assertThat(requestedIds).containsExactly(1);
+    }
+
+    private void addNodes(NodeInfo... nodes) throws InterruptedException {
+        changes.addNodes(List.of(nodes));
+        changes.awaitJoined(Stream.of(nodes).map(NodeInfo::id).toList());
     }
 
     private void restartNode(int nodeId) {

@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Administers a cluster through a client or transport, which it does not own. With TLS it needs an admin certificate.
  *
  * <p>A change of nodes completes, with the new metadata version, once the target placement is committed. The shards then
- * move toward it by themselves. An invalid change fails with a {@link FencelogException} that gives the reason.
+ * move toward it by themselves. An invalid change fails with a {@link FencelogException} that gives the reason,
+ * as does one whose replicas would not fit their new nodes. While such a node does not answer or is unhealthy, the failure is retriable.
  */
 public final class ClusterAdmin {
     private final LogOperations log;
@@ -41,7 +42,7 @@ public final class ClusterAdmin {
         return metadataCalls.readMetadata();
     }
 
-    /** Adds a node, which starts on an empty directory, or cancels its drain. */
+    /** Adds a node, which runs on an empty directory, or cancels its drain. */
     public CompletableFuture<Long> addNode(NodeInfo node) {
         return applyChange(version -> new MetadataChange.AddNode(version, node));
     }
@@ -62,6 +63,12 @@ public final class ClusterAdmin {
             }
             return applyChange(version -> new MetadataChange.MoveNode(version, node));
         });
+    }
+
+    /** Adds and drains several nodes in one change, which moves each replica at most once. */
+    public CompletableFuture<Long> changeNodes(List<NodeInfo> addedNodes, List<Integer> drainedIds) {
+        return applyChange(
+                version -> new MetadataChange.ChangeNodes(version, List.copyOf(addedNodes), List.copyOf(drainedIds)));
     }
 
     /** Moves every replica off a node. */

@@ -5,12 +5,19 @@ import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.storage.NodeValue;
 import io.fencelog.storage.Storage;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * What {@link MembershipChecks} knows of a node that answered.
+ * What {@link MembershipChecks} and {@link ChangePlan} know of a node that answered.
  */
 public record NodeObservation(
-        int nodeId, Health health, long diskLagMillis, List<Integer> unreachablePeers, List<ReplicaStatus> replicas) {
+        int nodeId,
+        Health health,
+        long diskLagMillis,
+        List<Integer> unreachablePeers,
+        List<ReplicaStatus> replicas,
+        NodeCapacity capacity) {
     /** How long after {@link #probeDisk} a status shows every fault that existed before it. */
     public static final int PROBE_MILLIS = 1000;
 
@@ -31,5 +38,12 @@ public record NodeObservation(
 
     boolean isConnectedTo(NodeObservation other) {
         return !unreachablePeers.contains(other.nodeId) && !other.unreachablePeers.contains(nodeId);
+    }
+
+    Set<Integer> findVotingShards() {
+        return replicas.stream()
+                .filter(replica -> replica.voters().contains(nodeId))
+                .map(ReplicaStatus::shard)
+                .collect(Collectors.toSet());
     }
 }

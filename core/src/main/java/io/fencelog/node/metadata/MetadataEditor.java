@@ -10,22 +10,22 @@ import io.fencelog.protocol.admin.MetadataChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Validates one change, and builds the next version of the metadata from a private copy of the current one. */
 final class MetadataEditor {
     private final ClusterMetadata current;
-    private final Set<Integer> retiredNodeIds;
+    private final IntPredicate isRetired;
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, List<Integer>> placement;
     private final SortedMap<String, Long> settings;
     private String preferredZone;
 
-    MetadataEditor(ClusterMetadata current, Set<Integer> retiredNodeIds) {
+    MetadataEditor(ClusterMetadata current, IntPredicate isRetired) {
         this.current = current;
-        this.retiredNodeIds = retiredNodeIds;
+        this.isRetired = isRetired;
         current.nodes().forEach(node -> nodes.put(node.id(), node));
         placement = new TreeMap<>(current.placement());
         settings = new TreeMap<>(current.settings());
@@ -34,14 +34,12 @@ final class MetadataEditor {
 
     /** Returns the next version, or throws {@link IllegalArgumentException} with the reason for refusing. */
     ClusterMetadata applyChange(MetadataChange change) {
-        if (change instanceof MetadataChange.AddNode add) {
-            addNode(add.node());
-            rebalancePlacement();
-        } else if (change instanceof MetadataChange.DrainNode drain) {
-            markDraining(drain.nodeId());
-            rebalancePlacement();
-        } else if (change instanceof MetadataChange.ReplaceNode replace) {
+        if (change instanceof MetadataChange.ReplaceNode replace) {
             replaceNode(replace.oldNodeId(), replace.node());
+            rebalancePlacement();
+        } else if (change instanceof MetadataChange.NodeSetChange nodeChange) {
+            nodeChange.listDrainedIds().forEach(this::markDraining);
+            nodeChange.listAddedNodes().forEach(this::addNode);
             rebalancePlacement();
         } else if (change instanceof MetadataChange.MoveNode move) {
             moveNode(move.node());
@@ -129,7 +127,7 @@ final class MetadataEditor {
     }
 
     private void checkNewNode(NodeInfo node) {
-        if (retiredNodeIds.contains(node.id())) {
+        if (isRetired.test(node.id())) {
             throw new IllegalArgumentException(
                     "nodeId=" + node.id() + " belonged to a removed node; choose an unused ID");
         }

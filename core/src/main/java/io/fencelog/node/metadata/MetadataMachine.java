@@ -156,7 +156,7 @@ public final class MetadataMachine implements StateMachine {
             }
             ClusterMetadata changed = metadata == null
                     ? getFoundingMetadata(change)
-                    : new MetadataEditor(metadata, retiredNodeIds).applyChange(change);
+                    : new MetadataEditor(metadata, retiredNodeIds::contains).applyChange(change);
             setMetadata(changed);
             recordChange(change, encodedChange);
             return new MetadataResult(Status.APPLIED, changed.version(), "");
@@ -181,12 +181,12 @@ public final class MetadataMachine implements StateMachine {
         } else if (change instanceof MetadataChange.StartGeneration start
                 && metadata != null
                 && start.generation() > metadata.getLostGeneration(start.shard())) {
-            setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(start));
+            setMetadata(new MetadataEditor(metadata, retiredNodeIds::contains).applyChange(start));
         } else if (change instanceof MetadataChange.OpenShard open
                 && metadata != null
                 && metadata.isClosed(open.shard())
                 && open.generation() >= metadata.getLostGeneration(open.shard())) {
-            setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(open));
+            setMetadata(new MetadataEditor(metadata, retiredNodeIds::contains).applyChange(open));
         }
         return metadata == null ? 0 : metadata.version();
     }

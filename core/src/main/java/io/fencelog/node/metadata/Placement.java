@@ -3,6 +3,7 @@ package io.fencelog.node.metadata;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.admin.MetadataChange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -45,15 +46,26 @@ public final class Placement {
                 Collections.emptySortedMap());
     }
 
+    /** Returns the metadata after {@code change}, or throws {@link IllegalArgumentException} with the reason for refusing it. */
+    public static ClusterMetadata previewChange(ClusterMetadata metadata, MetadataChange change) {
+        return new MetadataEditor(metadata, metadata::isRetired).applyChange(change);
+    }
+
     /**
      * Returns one sentence for each machine or zone whose loss would leave shards without a majority. A cluster on a single
-     * machine, or in a single zone, is not reported for that kind of failure domain.
+     * machine, or in a single zone, is not reported for that kind of failure domain. Nodes without a zone beside others are.
      */
     public static List<String> findProblems(ClusterMetadata metadata) {
         boolean hasMachines =
                 metadata.nodes().stream().anyMatch(node -> !node.machine().isEmpty());
         List<String> problems = new ArrayList<>(findDomainProblems(metadata, "zone", NodeInfo::zone));
         problems.addAll(findDomainProblems(metadata, hasMachines ? "machine" : "host", NodeInfo::resolveMachine));
+        Set<Integer> zonelessIds = new TreeSet<>();
+        metadata.nodes().stream().filter(node -> node.zone().isEmpty()).forEach(node -> zonelessIds.add(node.id()));
+        if (!zonelessIds.isEmpty() && zonelessIds.size() < metadata.nodes().size()) {
+            problems.add("nodes " + zonelessIds
+                    + " have no zone, and count as one more zone; replace them with nodes that have one");
+        }
         return problems;
     }
 

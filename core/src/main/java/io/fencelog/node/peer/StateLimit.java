@@ -44,20 +44,28 @@ public final class StateLimit {
         this.peers = peers;
     }
 
+    public static long measureStateBytes(Replica replica) {
+        return replica.getState().getSessionBytes()
+                + replica.getState().getMessages().getHeapBytes()
+                + replica.getSnapshots().estimateMachineBytes();
+    }
+
+    /** A replica that loads a peer's snapshot briefly holds two states. Half of the second fits above the limit. */
+    public static long computeAllocatedBytes(long totalBytes, long largestBytes) {
+        return totalBytes + largestBytes / 2;
+    }
+
     public void update(Set<Integer> peerIds) {
         long sessionBytes = 0;
         long totalBytes = 0;
         long largestBytes = 0;
         for (Replica replica : replicas.getAll()) {
-            long replicaBytes = replica.getState().getSessionBytes()
-                    + replica.getState().getMessages().getHeapBytes()
-                    + replica.getSnapshots().estimateMachineBytes();
+            long replicaBytes = measureStateBytes(replica);
             sessionBytes += replica.getState().getSessionBytes();
             totalBytes += replicaBytes;
             largestBytes = Math.max(largestBytes, replicaBytes);
         }
-        // A replica that loads a peer's snapshot briefly holds two states. Half of the second fits above the limit.
-        long allocatedBytes = totalBytes + largestBytes / 2;
+        long allocatedBytes = computeAllocatedBytes(totalBytes, largestBytes);
         long unopenedBytes = estimateUnopenedSessionBytes();
         stateBytes = allocatedBytes + unopenedBytes;
         refusalMasksByNode.clear();

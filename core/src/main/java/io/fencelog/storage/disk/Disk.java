@@ -44,6 +44,9 @@ public interface Disk extends FileSource {
 
     long getFreeBytes() throws IOException;
 
+    /** Returns a number that is equal for the disks of one host that share their free space. */
+    long getVolumeId() throws IOException;
+
     /** The result survives a power loss once {@link DiskFile#syncMetadata} has returned. */
     InodeStatus readInodeStatus(String name) throws IOException;
 

@@ -162,6 +162,11 @@ public final class LocalDisk implements Disk {
     }
 
     @Override
+    public long getVolumeId() throws IOException {
+        return (Long) Files.getAttribute(directory, "unix:dev");
+    }
+
+    @Override
     public long getFreeBytes() {
         return directory.toFile().getUsableSpace();
     }

@@ -31,6 +31,11 @@ public final class QuotaDisk implements Disk {
     }
 
     @Override
+    public long getVolumeId() throws IOException {
+        return disk.getVolumeId();
+    }
+
+    @Override
     public long getFreeBytes() throws IOException {
         return Math.min(disk.getFreeBytes(), Math.max(0, remainingBytes.get()));
     }

@@ -182,7 +182,7 @@ class PlacementTest {
     }
 
     private static ClusterMetadata applyChange(ClusterMetadata metadata, MetadataChange change) {
-        return new MetadataEditor(metadata, Set.of()).applyChange(change);
+        return Placement.previewChange(metadata, change);
     }
 
     private static long countMoves(ClusterMetadata before, ClusterMetadata after) {

@@ -395,6 +395,11 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public long getVolumeId() {
+        return 0;
+    }
+
+    @Override
     public long getFreeBytes() {
         return isCapacityHidden ? Long.MAX_VALUE : getUnusedBytes();
     }

@@ -18,12 +18,15 @@ import io.fencelog.server.security.CertificateAuthority;
 import io.fencelog.server.status.StatusClient;
 import io.fencelog.server.status.StatusReport;
 import io.fencelog.testkit.Polling;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LocalCluster {
     public static final String CONFIG_FILE = "cluster.yaml";
+    private static final String LOCK_FILE = "cluster.lock";
     private static final String JVM_OPTIONS_FILE = "jvm.options";
     private static final Duration MOVE_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
@@ -214,18 +218,37 @@ public final class LocalCluster {
         Files.writeString(readConfig().getNode(nodeId).getDiskDelayFile(), Integer.toString(delayMillis));
     }
 
-    /** Adds a node to the configuration file unless it is listed. It neither starts the node nor changes the metadata. */
-    public NodeInfo configureNode(int nodeId) throws IOException {
-        ClusterConfig config = readConfig();
-        if (config.nodes().stream().noneMatch(node -> node.id() == nodeId)) {
+    /** Excludes other processes from changing the configuration file until the result is closed. */
+    public Closeable lockConfig() throws IOException {
+        FileChannel channel =
+                FileChannel.open(directory.resolve(LOCK_FILE), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        channel.lock();
+        return channel;
+    }
 
+    /** Returns the configuration of a listed node, or else the one that the layout gives a new node with this ID. */
+    public NodeConfig planNode(int nodeId) {
+        ClusterConfig config = readConfig();
+        return config.nodes().stream()
+                .filter(node -> node.id() == nodeId)
+                .findFirst()
+                .orElseGet(
+                        () -> ClusterSpec.createNode(directory, getBasePort(config), nodeId, hasProxy(), readLayout()));
+    }
+
+    public NodeInfo configureNode(int nodeId) throws IOException {
+        return configureNode(planNode(nodeId));
+    }
+
+    /** Adds a node to the configuration file unless it is listed. It neither starts the node nor changes the metadata. */
+    public NodeInfo configureNode(NodeConfig node) throws IOException {
+        ClusterConfig config = readConfig();
+        if (config.nodes().stream().noneMatch(other -> other.id() == node.id())) {
             List<NodeConfig> nodes = new ArrayList<>(config.nodes());
-            NodeConfig node = ClusterSpec.createNode(directory, getBasePort(config), nodeId, hasProxy(), readLayout());
             nodes.add(findAdminTls() == null ? node : addCertificate(directory, node));
-            config = config.withNodes(nodes);
-            ConfigFile.save(config, directory.resolve(CONFIG_FILE));
+            ConfigFile.save(config.withNodes(nodes), directory.resolve(CONFIG_FILE));
         }
-        return config.getNode(nodeId).toNodeInfo();
+        return node.toNodeInfo();
     }
 
     /** Stops a node that has left the cluster, and removes it from the configuration file. Its directory stays. */

@@ -1,8 +1,11 @@
 package io.fencelog.protocol.admin;
 
+import io.fencelog.api.Limits;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import java.util.List;
 import java.util.SortedMap;
+import java.util.stream.Stream;
 
 /**
  * One change to {@link ClusterMetadata}. It takes effect only on the version that its sender read, so it can be sent
@@ -52,20 +55,79 @@ public sealed interface MetadataChange {
     record Enroll(long expectedVersion, long instanceId, SortedMap<Integer, Long> directoryIds)
             implements MetadataChange {}
 
+    /** A change of the nodes that hold replicas, after which the placement is balanced again. */
+    sealed interface NodeSetChange extends MetadataChange {
+        default List<NodeInfo> listAddedNodes() {
+            return List.of();
+        }
+
+        default List<Integer> listDrainedIds() {
+            return List.of();
+        }
+
+        /** Refuses an invalid host, and a new node without a zone beside any with one. One of {@code currentNodes} may be added again, which cancels its drain. */
+        default void checkAddedNodes(List<NodeInfo> currentNodes) {
+            listAddedNodes().forEach(node -> Limits.checkHost(node.host()));
+            List<NodeInfo> holders = Stream.concat(
+                            currentNodes.stream()
+                                    .filter(node -> !node.draining()
+                                            && !listDrainedIds().contains(node.id())),
+                            listAddedNodes().stream())
+                    .toList();
+            listAddedNodes().stream()
+                    .filter(node -> currentNodes.stream().noneMatch(other -> other.id() == node.id()))
+                    .forEach(node -> node.checkZoneBeside(holders));
+        }
+    }
+
+    /** Like an {@link AddNode} or {@link DrainNode} for each of the nodes, with one new placement, so no replica moves twice. */
+    record ChangeNodes(long expectedVersion, List<NodeInfo> addedNodes, List<Integer> drainedIds)
+            implements NodeSetChange {
+        @Override
+        public List<NodeInfo> listAddedNodes() {
+            return addedNodes;
+        }
+
+        @Override
+        public List<Integer> listDrainedIds() {
+            return drainedIds;
+        }
+    }
+
     /** Adds a node and moves its share of replicas to it. Adding a draining node again cancels the drain. */
-    record AddNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
+    record AddNode(long expectedVersion, NodeInfo node) implements NodeSetChange {
+        @Override
+        public List<NodeInfo> listAddedNodes() {
+            return List.of(node);
+        }
+    }
 
     /** Changes the host, the ports and the machine of a node. Without a machine, it keeps its own while its host stays. Its zone, replicas and directory stay. */
     record MoveNode(long expectedVersion, NodeInfo node) implements MetadataChange {}
 
     /** Moves all replicas off a node, which keeps its addresses until {@link RemoveNode}. */
-    record DrainNode(long expectedVersion, int nodeId) implements MetadataChange {}
+    record DrainNode(long expectedVersion, int nodeId) implements NodeSetChange {
+        @Override
+        public List<Integer> listDrainedIds() {
+            return List.of(nodeId);
+        }
+    }
 
     /** Deletes a draining node and retires its ID. The sender first waits until no shard has it as a member. */
     record RemoveNode(long expectedVersion, int nodeId) implements MetadataChange {}
 
     /** Adds {@code node} in place of {@code oldNodeId} in every shard, and marks the old node as draining. */
-    record ReplaceNode(long expectedVersion, int oldNodeId, NodeInfo node) implements MetadataChange {}
+    record ReplaceNode(long expectedVersion, int oldNodeId, NodeInfo node) implements NodeSetChange {
+        @Override
+        public List<NodeInfo> listAddedNodes() {
+            return List.of(node);
+        }
+
+        @Override
+        public List<Integer> listDrainedIds() {
+            return List.of(oldNodeId);
+        }
+    }
 
     /** Makes one of a shard's replicas its preferred leader. A later change of nodes balances leaders again. */
     record PreferLeader(long expectedVersion, int shard, int nodeId) implements MetadataChange {}

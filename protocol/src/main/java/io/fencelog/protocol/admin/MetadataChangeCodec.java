@@ -19,6 +19,8 @@ import java.io.DataInputStream;
 import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -57,6 +59,9 @@ final class MetadataChangeCodec {
     private static final int MOVE_NODE_ON_MACHINE = 42;
 
     private static final int PREFER_LEADER_ZONE = 50;
+
+    /** Two lists, each after its int32 length. Every node has its machine. */
+    private static final int CHANGE_NODES = 43;
 
     private MetadataChangeCodec() {}
 
@@ -98,7 +103,7 @@ final class MetadataChangeCodec {
     static int getMinFormatVersion(byte[] bytes) {
         if (bytes[0] == RAISE_CLUSTER_VERSION
                 || bytes[0] == PREFER_LEADER_ZONE
-                || (bytes[0] >= ADD_NODE_ON_MACHINE && bytes[0] <= MOVE_NODE_ON_MACHINE)) {
+                || (bytes[0] >= ADD_NODE_ON_MACHINE && bytes[0] <= CHANGE_NODES)) {
             return ReplicatedFormat.V5;
         }
         if (bytes[0] == OPEN_SHARD || bytes[0] == SET_FORMAT_4_SETTING) {
@@ -138,6 +143,9 @@ final class MetadataChangeCodec {
         } else if (change instanceof MetadataChange.MoveNode move) {
             writeHeader(output, move.node().machine().isEmpty() ? MOVE_NODE : MOVE_NODE_ON_MACHINE, change);
             writeNode(output, move.node());
+        } else if (change instanceof MetadataChange.ChangeNodes nodes) {
+            writeHeader(output, CHANGE_NODES, change);
+            writeNodeLists(output, nodes);
         } else if (change instanceof DrainNode drain) {
             writeHeader(output, DRAIN_NODE, change);
             output.writeInt(drain.nodeId());
@@ -179,6 +187,7 @@ final class MetadataChangeCodec {
             case ADD_NODE, ADD_NODE_ON_MACHINE -> new AddNode(expectedVersion, readNode(input, type != ADD_NODE));
             case MOVE_NODE, MOVE_NODE_ON_MACHINE ->
                 new MetadataChange.MoveNode(expectedVersion, readNode(input, type != MOVE_NODE));
+            case CHANGE_NODES -> readNodeLists(expectedVersion, input);
             case DRAIN_NODE -> new DrainNode(expectedVersion, input.readInt());
             case REMOVE_NODE -> new RemoveNode(expectedVersion, input.readInt());
             case REPLACE_NODE, REPLACE_NODE_ON_MACHINE ->
@@ -211,6 +220,32 @@ final class MetadataChangeCodec {
             directoryIds.put(input.readInt(), input.readLong());
         }
         return directoryIds;
+    }
+
+    private static void writeNodeLists(DataOutput output, MetadataChange.ChangeNodes change) throws IOException {
+        output.writeInt(change.addedNodes().size());
+        for (NodeInfo node : change.addedNodes()) {
+            writeNode(output, node);
+            if (node.machine().isEmpty()) {
+                output.writeUTF("");
+            }
+        }
+        output.writeInt(change.drainedIds().size());
+        for (int nodeId : change.drainedIds()) {
+            output.writeInt(nodeId);
+        }
+    }
+
+    private static MetadataChange readNodeLists(long expectedVersion, DataInput input) throws IOException {
+        List<NodeInfo> addedNodes = new ArrayList<>();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            addedNodes.add(readNode(input, true));
+        }
+        List<Integer> drainedIds = new ArrayList<>();
+        for (int remaining = input.readInt(); remaining > 0; remaining--) {
+            drainedIds.add(input.readInt());
+        }
+        return new MetadataChange.ChangeNodes(expectedVersion, List.copyOf(addedNodes), List.copyOf(drainedIds));
     }
 
     /** Omits {@code draining}, because a node never joins in that state. */

@@ -44,6 +44,10 @@ public record NodeConfig(
         return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
     }
 
+    public NodeConfig withDomains(String zone, String machine) {
+        return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
+    }
+
     public NodeConfig withDataDirectory(Path dataDirectory) {
         return new NodeConfig(id, advertised, listen, zone, machine, dataDirectory, tls, probePort);
     }

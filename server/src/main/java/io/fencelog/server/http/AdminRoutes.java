@@ -28,15 +28,15 @@ import tools.jackson.databind.node.ObjectNode;
 final class AdminRoutes {
 
     private final Supplier<CompletableFuture<MembershipChecks>> checksSource;
-    private final MoveGuard moveGuard;
+    private final ChangeGuard changeGuard;
 
     AdminRoutes(NodeService service, ClusterStatusFetcher clusterStatus) {
         checksSource = clusterStatus.createProbingFetcher();
-        moveGuard = new MoveGuard(service, checksSource);
+        changeGuard = new ChangeGuard(service, clusterStatus, checksSource);
     }
 
-    MoveGuard getMoveGuard() {
-        return moveGuard;
+    ChangeGuard getChangeGuard() {
+        return changeGuard;
     }
 
     List<Route> getRoutes() {
@@ -44,8 +44,8 @@ final class AdminRoutes {
         String[] recoveryFields = {"node", "generation", "lastTerm", "lastIndex", "keptIndex", "deadlineMillis"};
         return List.of(
                 Route.of("GET /v1/cluster", exchange -> readMetadata(exchange).thenApply(Response::ofJson)),
-                Route.of("POST /v1/nodes?expectedVersion", AdminRoutes::addNode, nodeFields),
-                Route.of("POST /v1/nodes/{node}/replace?expectedVersion", AdminRoutes::replaceNode, nodeFields),
+                Route.of("POST /v1/nodes?expectedVersion", this::addNode, nodeFields),
+                Route.of("POST /v1/nodes/{node}/replace?expectedVersion", this::replaceNode, nodeFields),
                 Route.of(
                         "POST /v1/nodes/{node}/move?expectedVersion",
                         this::moveNode,
@@ -54,8 +54,8 @@ final class AdminRoutes {
                         "httpPort",
                         "peerPort",
                         "machine"),
-                Route.of("POST /v1/nodes/{node}/drain?expectedVersion", AdminRoutes::drainNode),
-                Route.of("DELETE /v1/nodes/{node}?expectedVersion", AdminRoutes::removeNode),
+                Route.of("POST /v1/nodes/{node}/drain?expectedVersion", this::drainNode),
+                Route.of("DELETE /v1/nodes/{node}?expectedVersion", this::removeNode),
                 Route.of("GET /v1/nodes/{node}/safe-to-stop", this::checkSafeToStop),
                 Route.of("POST /v1/shards/{shard}/leader?expectedVersion", AdminRoutes::transferLeader, "node"),
                 Route.of(
@@ -77,40 +77,46 @@ final class AdminRoutes {
                 Route.of("PUT /v1/config/{key}?expectedVersion", AdminRoutes::setSetting, "value"));
     }
 
-    private static CompletableFuture<Response> addNode(Exchange exchange) {
+    private CompletableFuture<Response> addNode(Exchange exchange) {
         NodeInfo node = parseNode(exchange.body());
-        return changeMetadata(exchange, version -> new MetadataChange.AddNode(version, node));
+        return changeNodes(exchange, new MetadataChange.AddNode(getExpectedVersion(exchange), node));
     }
 
-    private static CompletableFuture<Response> replaceNode(Exchange exchange) {
+    private CompletableFuture<Response> replaceNode(Exchange exchange) {
         int oldNodeId = getNodeId(exchange);
         NodeInfo node = parseNode(exchange.body());
-        return changeMetadata(exchange, version -> new MetadataChange.ReplaceNode(version, oldNodeId, node));
+        return changeNodes(exchange, new MetadataChange.ReplaceNode(getExpectedVersion(exchange), oldNodeId, node));
     }
 
     private CompletableFuture<Response> moveNode(Exchange exchange) {
         NodeInfo node = parseNode(getNodeId(exchange), exchange.body());
-        MetadataChange.MoveNode move = new MetadataChange.MoveNode(getExpectedVersion(exchange), node);
-        return moveGuard
-                .awaitSurvey(move)
+        return changeNodes(exchange, new MetadataChange.MoveNode(getExpectedVersion(exchange), node));
+    }
+
+    /** Waits for the guard's survey, during which the node would answer with a retriable failure. */
+    private CompletableFuture<Response> changeNodes(Exchange exchange, MetadataChange change) {
+        if (change instanceof MetadataChange.NodeSetChange nodeChange) {
+            nodeChange.checkAddedNodes(exchange.gateway().getLocalMetadata().nodes());
+        }
+        return changeGuard
+                .awaitRefusal(change)
                 .thenComposeAsync(
-                        unused -> {
-                            Reply.Failure refusal = moveGuard.findRefusal(move);
-                            if (refusal != null) {
-                                throw createRefusal(refusal.message());
+                        refusal -> {
+                            if (refusal.isPresent()) {
+                                throw createRefusal(refusal.get().message());
                             }
-                            return changeMetadata(exchange, version -> move);
+                            return changeMetadata(exchange, version -> change);
                         },
                         exchange.gateway().getEventLoop());
     }
 
-    private static CompletableFuture<Response> drainNode(Exchange exchange) {
+    private CompletableFuture<Response> drainNode(Exchange exchange) {
         int nodeId = getNodeId(exchange);
-        return changeMetadata(exchange, version -> new MetadataChange.DrainNode(version, nodeId));
+        return changeNodes(exchange, new MetadataChange.DrainNode(getExpectedVersion(exchange), nodeId));
     }
 
     /** Removing a node deletes its addresses, so a shard that still counts it as a member would lose a voter. */
-    private static CompletableFuture<Response> removeNode(Exchange exchange) {
+    private CompletableFuture<Response> removeNode(Exchange exchange) {
         int nodeId = getNodeId(exchange);
         Gateway gateway = exchange.gateway();
         IntFunction<CompletableFuture<Membership>> membershipReader =
@@ -122,7 +128,7 @@ final class AdminRoutes {
                         throw createRefusal(
                                 "node=" + nodeId + " is still a member of shards " + shards + "; drain it and wait");
                     }
-                    return changeMetadata(exchange, version -> new MetadataChange.RemoveNode(version, nodeId));
+                    return changeNodes(exchange, new MetadataChange.RemoveNode(getExpectedVersion(exchange), nodeId));
                 });
     }
 

@@ -84,6 +84,18 @@ final class ClusterStatusFetcher {
                 .thenComposeAsync(unused -> joinRound(), eventLoop);
     }
 
+    /** Returns the status of those {@code nodes} that answer, whether or not they are members. */
+    CompletableFuture<List<StatusReport>> fetchReachable(List<NodeInfo> nodes) {
+        return completedFuture(nodes)
+                .thenComposeAsync(
+                        unused -> Futures.collectResults(
+                                nodes.stream().map(this::fetchStatus).toList()),
+                        eventLoop)
+                .thenApply(reports -> reports.stream()
+                        .flatMap(report -> Stream.ofNullable(report.status()))
+                        .toList());
+    }
+
     /** Returns a source of checks on reports that were taken long enough after a disk probe on every node. */
     Supplier<CompletableFuture<MembershipChecks>> createProbingFetcher() {
         ClusterStatusFetcher probes = new ClusterStatusFetcher(service, eventLoop, resolver, StatusClient.PROBE_PATH);

@@ -87,8 +87,8 @@ public final class HttpListener implements AutoCloseable {
         adminRoutes = new AdminRoutes(service, clusterStatus);
     }
 
-    public MoveGuard getMoveGuard() {
-        return adminRoutes.getMoveGuard();
+    public ChangeGuard getChangeGuard() {
+        return adminRoutes.getChangeGuard();
     }
 
     /** Binds the node's HTTP port. It answers status and probes at once, also while the node recovers. */

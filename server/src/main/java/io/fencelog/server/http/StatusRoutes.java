@@ -6,6 +6,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.Version;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.ClusterVersion;
@@ -135,7 +136,8 @@ final class StatusRoutes {
                 List.of(),
                 List.of(),
                 Collections.nCopies(WARM_UP_REPLICA_COUNT, replica),
-                false);
+                false,
+                NodeCapacity.UNKNOWN);
         return renderStatus(new ServerStatus(sample, node.health(), ServerStatus.Phase.STARTING, 0, 0));
     }
 
@@ -178,7 +180,8 @@ final class StatusRoutes {
                 System.currentTimeMillis(),
                 service.getNodeConfig().dataDirectory().toAbsolutePath().toString(),
                 TimeSource.SYSTEM.getMonotonicMillis() - startMillis,
-                ClusterVersion.LATEST.number()));
+                ClusterVersion.LATEST.number(),
+                node.capacity()));
     }
 
     private Route createMetricsRoute(Function<MetricsExporter, byte[]> scraper) {

@@ -41,13 +41,14 @@ public final class CallAuthorizer {
     private final Map<String, Integer> newSessionsByIdentity = new HashMap<>();
     private long currentSecond;
     private long auditedBytes;
-    private volatile MoveCheck moveCheck = move -> new Reply.Failure(ErrorCode.UNAVAILABLE, "the node is starting");
+    private volatile ChangeCheck changeCheck =
+            change -> new Reply.Failure(ErrorCode.UNAVAILABLE, "the node is starting");
 
     private volatile Supplier<List<NodeInfo>> nodeSource = List::of;
 
-    /** Decides whether a node may change its address. */
-    public interface MoveCheck {
-        Reply.@Nullable Failure findRefusal(MetadataChange.MoveNode move);
+    /** Decides whether a change suits the current state of the nodes. */
+    public interface ChangeCheck {
+        Reply.@Nullable Failure findRefusal(MetadataChange change);
     }
 
     public CallAuthorizer(
@@ -61,8 +62,8 @@ public final class CallAuthorizer {
     }
 
     /** Called from any thread. */
-    public void setMoveCheck(MoveCheck check) {
-        moveCheck = check;
+    public void setChangeCheck(ChangeCheck check) {
+        changeCheck = check;
     }
 
     /** Sets where the cluster's current nodes are read. Called from any thread. */
@@ -135,13 +136,8 @@ public final class CallAuthorizer {
         }
         if (request instanceof Command.Administer administer) {
             MetadataChange change = MetadataChange.decode(administer.change());
-            checkNewHost(change);
-            if (change instanceof MetadataChange.AddNode addition) {
-                checkNewZone(addition.node(), NodeInfo.NO_NODE);
-            } else if (change instanceof MetadataChange.ReplaceNode replacement) {
-                checkNewZone(replacement.node(), replacement.oldNodeId());
-            }
-            return change instanceof MetadataChange.MoveNode move ? moveCheck.findRefusal(move) : null;
+            checkNewNodes(change);
+            return changeCheck.findRefusal(change);
         }
         if (request instanceof BackupRequest.HoldMessages hold && caller.role() == CallerRole.CONSUMER) {
             return holdQuota.chargeHold(caller.identity(), shard, hold);
@@ -154,23 +150,11 @@ public final class CallAuthorizer {
     }
 
     /** The metadata's own rules accept any text, and must stay as they are for the entries that it has logged. */
-    private static void checkNewHost(MetadataChange change) {
-        if (change instanceof MetadataChange.AddNode addition) {
-            Limits.checkHost(addition.node().host());
-        } else if (change instanceof MetadataChange.ReplaceNode replacement) {
-            Limits.checkHost(replacement.node().host());
-        } else if (change instanceof MetadataChange.MoveNode move) {
+    private void checkNewNodes(MetadataChange change) {
+        if (change instanceof MetadataChange.MoveNode move) {
             Limits.checkHost(move.node().host());
-        }
-    }
-
-    /** A node that is listed already may be added again, which cancels its drain. */
-    private void checkNewZone(NodeInfo node, int replacedNodeId) {
-        List<NodeInfo> nodes = nodeSource.get();
-        if (nodes.stream().noneMatch(other -> other.id() == node.id())) {
-            node.checkZoneBeside(nodes.stream()
-                    .filter(other -> other.id() != replacedNodeId && !other.draining())
-                    .toList());
+        } else if (change instanceof MetadataChange.NodeSetChange nodeChange) {
+            nodeChange.checkAddedNodes(nodeSource.get());
         }
     }
 

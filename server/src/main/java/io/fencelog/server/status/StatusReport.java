@@ -1,13 +1,16 @@
 package io.fencelog.server.status;
 
 import io.fencelog.node.delivery.DeliveryStatus;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.node.membership.NodeObservation;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param dataDirectory the absolute path of the node's data; null before 0.5.0
  * @param uptimeMillis how long ago the node started, on a monotonic clock; null before 0.6.0
  * @param maxClusterVersion the highest cluster version that the node's release supports; 0 before 0.6.0
+ * @param capacity null before 0.6.0
  */
 public record StatusReport(
         int node,
@@ -63,14 +67,22 @@ public record StatusReport(
         long wallMillis,
         @Nullable String dataDirectory,
         @Nullable Long uptimeMillis,
-        int maxClusterVersion) {
+        int maxClusterVersion,
+        @Nullable NodeCapacity capacity) {
     public NodeObservation toObservation() {
         return new NodeObservation(
                 node,
                 health,
                 diskLagMillis,
                 unreachablePeers,
-                Stream.concat(Stream.ofNullable(metadataShard), shards.stream()).toList());
+                Stream.concat(Stream.ofNullable(metadataShard), shards.stream()).toList(),
+                Objects.requireNonNullElse(capacity, NodeCapacity.UNKNOWN));
+    }
+
+    /** Returns the node's copy of the metadata, with {@code settings} in place of those that a report omits. */
+    public ClusterMetadata toMetadata(SortedMap<String, Long> settings) {
+        return new ClusterMetadata(
+                clusterId, metadataVersion, shardCount, replicaCount, stateMachine, nodes, placement, settings);
     }
 
     /** Returns whether this report certainly comes from another cluster. An instance ID may not be known yet. */

@@ -765,7 +765,7 @@ paths:
     post:
       operationId: addNode
       tags: [administration]
-      summary: Adds a node and starts moving replicas to it
+      summary: Adds a running node and starts moving replicas to it
       parameters:
         - $ref: '#/components/parameters/expectedVersion'
       requestBody:
@@ -1495,6 +1495,21 @@ components:
         dataDirectory: {type: string, description: The absolute path of the data directory}
         uptimeMillis: {type: integer, format: int64, description: How long ago the node started}
         maxClusterVersion: {type: integer, description: The highest cluster version that the release supports}
+        capacity:
+          type: object
+          description: What a change of nodes is checked against
+          properties:
+            maxStateBytes: {type: integer, format: int64, description: The state limit; 0 while the node loads}
+            spareDiskBytes: {type: integer, format: int64, description: The free space above the reserve}
+            volumeId: {type: integer, format: int64, description: Equal for the nodes of one host that share a file system}
+            replicas:
+              type: array
+              items:
+                type: object
+                properties:
+                  shard: {type: integer}
+                  stateBytes: {type: integer, format: int64}
+                  diskBytes: {type: integer, format: int64}
     ReplicaStatus:
       type: object
       required: [shard, role, term, leader, commitIndex, appliedIndex, uncommittedRecords]
@@ -1535,6 +1550,7 @@ components:
                   voters: {type: array, items: {type: integer, format: int64, minimum: 1}}
                   late: {type: boolean, description: Whether the replica stored these entries in a later term}
                   lateAssumed: {type: boolean, description: Whether late is set only because release 0.4.0 stored these entries}
+                  swapping: {type: boolean, description: Whether the last voter replaces the one before it}
         keys:
           type: object
           properties:

@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.node.NodeStatus;
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.node.flow.FlowStatus;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ClusterMetadata;
@@ -98,7 +99,8 @@ final class StubNodeService implements NodeService, AutoCloseable {
                         List.of(),
                         List.of(),
                         replicas,
-                        false),
+                        false,
+                        NodeCapacity.UNKNOWN),
                 health,
                 phase,
                 loopLagMillis,

@@ -4,6 +4,7 @@ import static io.fencelog.server.status.TestStatuses.createReplica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.node.membership.MembershipChecks;
+import io.fencelog.node.membership.NodeCapacity;
 import io.fencelog.node.membership.NodeObservation;
 import io.fencelog.protocol.Health;
 import io.fencelog.replica.ReplicaRole;
@@ -69,6 +70,11 @@ class MembershipChecksTest {
 
     private static NodeObservation createReport(int nodeId, ReplicaRole role) {
         return new NodeObservation(
-                nodeId, Health.NORMAL, 0, List.of(), List.of(createReplica(-1, role, 1), createReplica(0, role, 1)));
+                nodeId,
+                Health.NORMAL,
+                0,
+                List.of(),
+                List.of(createReplica(-1, role, 1), createReplica(0, role, 1)),
+                NodeCapacity.UNKNOWN);
     }
 }

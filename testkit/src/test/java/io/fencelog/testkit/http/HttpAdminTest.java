@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -64,6 +65,21 @@ class HttpAdminTest {
         node.callWithCondition("POST /v1/nodes", startNewNode()).assertSuccess();
         node.callWithCondition("POST /v1/nodes/3/drain").assertSuccess();
         removeThirdNode();
+        assertThat(JsonClient.of(cluster, 3).call("GET /v1/status").body().get("shards"))
+                .as("the replicas of the removed node")
+                .isEmpty();
+    }
+
+    @Test
+    void refusesANodeThatIsNotRunning() throws Exception {
+        String body = startNewNode();
+        cluster.crashNode(4);
+
+        for (String path : List.of("/v1/nodes", "/v1/nodes/3/replace")) {
+            assertThat(node.callWithCondition("POST " + path, body).body().toString())
+                    .contains("REFUSED", "node 4", "does not answer");
+        }
+        assertThat(node.call("GET /v1/cluster").assertSuccess().get("nodes")).hasSize(3);
     }
 
     private String startNewNode() throws IOException {

@@ -1,0 +1,53 @@
+# Adding and removing nodes under load
+
+**Problem.** A use of 0.5.0 as an operator would use it found seven kinds of failure. Nodes joined one by one, so a replica could move several times. A drain overfilled heaps and exited 0.
+All shards copied at once, so none was whole before the last. Two had been fixed before: the [restart](safe-to-stop.md) that did not wait for its program, and a node [without a zone](machines.md).
+
+## Six voters in three zones
+
+With five voters in zones of 2, 2 and 1, a replacement in the first zone passes through 3, 2, 1. The majority is then four, and that zone's loss leaves three. The shard cannot leave that state, since a change needs a commit.
+All caught-up learners were also promoted before any voter was removed, and the first surplus voter was removed whatever its zone.
+
+| Option | Judgement |
+| --- | --- |
+| Remove first | 1, 2, 1 fails with the second zone |
+| Pass through a temporary voter in the third zone | Safe with plain majorities, but needs a spare node there, and a second copy |
+| Promote and remove in consecutive commits | Leaves a window of milliseconds for each shard, in which the outage lasts as long as the zone's |
+| General joint consensus | About 30 places count a majority, among them recovery from peers and the rules for old disks |
+| **Joint consensus for one pair** | Built |
+
+With one outgoing and one incoming voter, the joint quorums are any four of the six, and any three of the four common voters. So the membership lists six voters and a flag, and every place that counts four of six remains correct.
+Only four places must accept the smaller quorum: the commit and read index, the election, the leader's heartbeat, and the choice of the entries that `confirm-copy` keeps.
+Confirmations still wait for four. They resume when the leader ends the swap, which needs only three.
+
+Three answers of the common voters overlap any four of six, and a bare majority is four answers as it is three of five, so the rules of recovery hold unchanged. A swap ends only by dropping one of the pair, or its flag: without a common voter, the next quorums would not all overlap.
+A replica that restarts during a swap while a zone is down cannot recover from its peers. That is a third fault, in a window of about 100 ms.
+
+## A few shards at a time
+
+There are two limits, because a returning node has no learner, and a learner costs its leader before it copies anything.
+
+- A leader adds learners to two of its shards at a time. Otherwise a growth from five to fifteen nodes sends each entry to about eight followers instead of four, for as long as the copy lasts.
+- A node continues the transfers of records and keys of four shards at a time. The first fetch of a transfer does not queue, which needs no timeout for a gap that no donor can fill. Snapshots do not queue: they make a replica useful to a majority, and a waiting one pins its donor's log.
+
+Both order by the number of live voters. A central plan in the metadata was rejected: the data path would depend on that shard, and it would not cover a wiped node.
+
+The transfer limit was charged for the window that a fetch asked for, but a chunk has whole entries: 1 MiB records in 256 KiB windows exceeded it 3.6 times. The excess is now charged on arrival.
+A paced snapshot also fetched a chunk each second to keep its lease, which is 10 MiB/s for 40 shards under any limit. It now sends an empty probe.
+
+## Checks
+
+The command line had checked that a new node runs, and HTTP and Java had not. All checks of a plan are now in the receiving node's guard, and the command runs the same class first, for `--dry-run` and for a prompt error.
+They are not apply rules, since they depend on the status of the moment. The guard's refusal for health is retriable, because a node that is cut off must not claim that a change has failed.
+
+A heap may end as full as the fullest is now. With the limit alone, a cluster at its state limit could not replace a failed node.
+
+No peer answers a removed node, so it could not learn that its replicas may go. Letting it delete them unasked would skip the comparison that [saves lost history](removing-voters.md). The removal therefore waits for the deletion, for a few seconds without progress.
+
+The first of two concurrent `node add` commands waited for the placement that it had committed. Every wait now takes the newest placement from the statuses that it polls.
+
+## Open
+
+- The guard of a change reserves nothing, and does not extrapolate the growth of the data during the change.
+- A donor has no limit of its own, so ten new nodes can each fetch `catchUpBytesPerSecond` from five.
+- HTTP has no call that changes several nodes at once.
