@@ -137,11 +137,20 @@ public final class ChunkDonor {
                 BACKUP_RECEIVER_ID,
                 request,
                 request instanceof FetchSnapshot ? (int) Disk.alignToPage(chunkBytes) : chunkBytes,
-                callback,
+                chunk -> {
+                    context.scheduler()
+                            .chargeBytes(DiskWork.BACKUP, Math.max(0, chunk.bytes().length - getMinBackupReadBytes()));
+                    callback.accept(chunk);
+                },
                 timeoutCallback);
         read.minSnapshotIndex = request instanceof FetchSnapshot fetch ? fetch.minIndex() : 0;
         reads.add(read);
         tryStartRead(read);
+    }
+
+    /** A read is charged this at its start, and its other bytes at its end. Most of a follower's chunks are far from full. */
+    private int getMinBackupReadBytes() {
+        return context.tuning().chunkBytes() / 4;
     }
 
     public long countBackupReads() {
@@ -217,7 +226,7 @@ public final class ChunkDonor {
             if (isWaiting) {
                 readChunk(read);
             }
-            completion.accept(isWaiting ? context.tuning().chunkBytes() : 0);
+            completion.accept(isWaiting ? getMinBackupReadBytes() : 0);
         });
     }
 
