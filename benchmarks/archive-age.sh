@@ -2,9 +2,9 @@
 # Usage: archive-age.sh RATE SECONDS LOCATION [CLUSTER_UP_OPTION...]
 # Runs the peak workload at RATE beside `backup create --follow --to LOCATION`, which must be empty. Prints how old the newest
 # archived record got, what the follower cost, and the times of a verification and of the restore of one node.
-# BENCH_OPTIONS and STORE_OPTIONS add options, such as --workload FILE and --s3-path-style.
+# BENCH_OPTIONS and STORE_OPTIONS add options, such as --workload FILE and --s3-path-style. FENCELOG selects another installation's command.
 set -euo pipefail
-fencelog=$(dirname "$(readlink -f "$0")")/../bin/fencelog
+fencelog=${FENCELOG:-$(dirname "$(readlink -f "$0")")/../bin/fencelog}
 rate=$1 seconds=$2 location=$3
 read -ra bench_options <<<"${BENCH_OPTIONS:-}"
 read -ra store_options <<<"${STORE_OPTIONS:-}"

@@ -74,6 +74,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backup and restore](backup.md)
 - [Verifying that a backup restores, and is whole](backup-verification.md)
 - [A continuous archive in an object store](continuous-archive.md)
+- [An archive that has run for years](old-archives.md)
 - [Reading trimmed records from the archive](archived-reads.md)
 - [Replaying a file of payments](replaying-a-file.md)
 - [Generations](generations.md)

@@ -23,7 +23,7 @@ The source of a restore may start generations later, under numbers that the rest
 Names have unpadded numbers, so a listing is not in the order of offsets. Keeping all names would grow the heap by about 6 MB a day at 150,000/s, by calculation. A node instead streams one shard's listing,
 and keeps the 512 files from the requested offset on. Memory is constant, but a seek takes one request for each 1,000 files of the shard: 60 to 170 for each archived year.
 
-The same growth remains in the follower's start, `restore`, `verify` and `prune`, which list all files and hold their names. Catalog objects, each with the names of 1,024 merged files of a shard, would bound all of these. They are not built.
+The follower, `restore` and `prune` know an index, and so [list only a window](old-archives.md).
 
 ## Trims
 

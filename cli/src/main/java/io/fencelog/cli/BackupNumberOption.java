@@ -20,4 +20,8 @@ final class BackupNumberOption {
         BackupDirectory backups = BackupDirectory.open(store);
         return number == null ? backups.readLatestBackup() : backups.readBackup(number);
     }
+
+    Backup readForRestore(ObjectStore store) throws IOException {
+        return BackupDirectory.readForRestore(store, number);
+    }
 }

@@ -175,7 +175,7 @@ final class ClusterUpCommand implements Callable<Integer> {
 
     private LocalCluster restoreCluster(String location) throws IOException {
         try (ObjectStore store = stores.openStore(location)) {
-            ClusterRestorer restorer = new ClusterRestorer(selection.readBackup(store));
+            ClusterRestorer restorer = new ClusterRestorer(selection.readForRestore(store));
             ClusterMetadata original = restorer.getManifest().metadata();
             ClusterSpec spec = createSpec(original.shardCount(), original.stateMachine());
             return ProgressPrinter.runWithProgress(

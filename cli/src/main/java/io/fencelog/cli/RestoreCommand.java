@@ -33,7 +33,7 @@ final class RestoreCommand extends FoundingCommand {
     void formatNodes(ClusterConfig config, List<Integer> nodeIds) throws IOException {
         BackupSummary summary;
         try (ObjectStore store = stores.openStore(backupDirectory)) {
-            Backup backup = selection.readBackup(store);
+            Backup backup = selection.readForRestore(store);
             ClusterRestorer restorer = new ClusterRestorer(backup);
             summary = ProgressPrinter.runWithProgress(restorer::describeProgress, () -> {
                 restorer.restoreNodes(config, nodeIds);

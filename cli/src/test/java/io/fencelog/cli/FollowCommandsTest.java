@@ -3,15 +3,13 @@ package io.fencelog.cli;
 import static io.fencelog.cli.BackupCommandsTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
-import io.fencelog.server.config.Endpoints;
-import io.fencelog.server.config.NodeConfig;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -121,13 +119,33 @@ class FollowCommandsTest {
                         line -> assertThat(line).contains("first"),
                         line -> assertThat(line).contains("second"),
                         line -> assertThat(line).contains("third"));
-        int port = ClusterSpec.reserveBasePort(0);
-        NodeConfig node =
-                NodeConfig.of(1, new Endpoints("127.0.0.1", port, port + 1, port + 2), directory.resolve("restored"));
+        checkDrill(location);
+    }
+
+    /** Loses the cluster with a payment that the archive lacks, and follows docs/backup.md. */
+    private void checkDrill(String location) throws Exception {
+        killFollowers();
+        runOnline(0, "ledger transfer 1 2 50 --idempotency-key lost");
+        cluster.crashNode(1);
+        cluster.wipeNode(1);
         Path configFile = directory.resolve("cluster.yaml");
-        ConfigFile.save(ClusterConfig.of("restored", 2, 1, "ledger", List.of(node)), configFile);
+        ConfigFile.save(cluster.getConfig(), configFile);
         assertThat(runCommand(0, "restore --node 1 --config " + configFile + " --from " + location))
                 .contains("with 1 records");
+        cluster.startNode(1);
+        cluster.awaitReady();
+        Path payments = Files.write(
+                directory.resolve("lost.jsonl"),
+                List.of(
+                        "{\"operation\": \"deposit\", \"idempotencyKey\": \"third\", \"account\": 1, \"amount\": 3}",
+                        "{\"operation\": \"transfer\", \"idempotencyKey\": \"lost\", \"debitAccount\": 1, \"creditAccount\": 2, \"amount\": 50}"));
+
+        assertThat(runOnline(0, "ledger replay " + payments)).contains("Replayed 2 of 2 lines");
+        cluster.reconcileKeys();
+
+        runOnline(0, "ledger transfer 1 2 50 --idempotency-key lost");
+        assertThat(runOnline(0, "ledger audit")).contains("deposited=123 balances=123");
+        assertThat(runOnline(0, "ledger balance 1").strip()).isEqualTo("73");
     }
 
     private BufferedReader startFollower(String location) throws IOException {

@@ -1,12 +1,14 @@
 package io.fencelog.backup;
 
 import io.fencelog.api.internal.Futures;
+import io.fencelog.protocol.Setting;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,7 @@ final class ArchiveMaintenance {
     private final FollowOptions options;
     private final BackupManifest latest;
     private final AtomicReference<@Nullable Throwable> firstFailure = new AtomicReference<>();
+    private final AtomicBoolean hasRenewedKeys = new AtomicBoolean();
 
     ArchiveMaintenance(BackupContext pass, FollowOptions options, BackupManifest latest) {
         this.pass = pass;
@@ -29,7 +32,7 @@ final class ArchiveMaintenance {
         this.latest = latest;
     }
 
-    /** Merges small files, renews snapshots and deletes obsolete files. The failure of one shard does not stop the others. */
+    /** Merges small files, renews snapshots and keys, and deletes obsolete files. The failure of one shard does not stop the others. */
     CompletableFuture<Void> start() {
         return pass.runOnShardsInTurn(
                         CONCURRENT_SHARDS,
@@ -52,6 +55,7 @@ final class ArchiveMaintenance {
                 .getShardFiles(shard, latest.cuts().get(shard).generation());
         return context.repeatStep(() -> CompletableFuture.completedFuture(mergeTailFiles(context, files)))
                 .thenCompose(unused -> renewBase(context, files))
+                .thenCompose(unused -> renewKeyChain(context, files))
                 .whenComplete((unused, failure) -> context.partialFiles().discardFiles());
     }
 
@@ -74,7 +78,20 @@ final class ArchiveMaintenance {
         }
         return new SnapshotCopier(context, files, snapshotIndex + 1)
                 .copySnapshot()
-                .thenCompose(unused -> SnapshotCopier.completeBase(context, files));
+                .thenCompose(unused -> new KeyCopier(context, files, files.getCurrentKeyChainId()).completeBase());
+    }
+
+    /** Copies the keys that have not expired into a new chain, or continues an interrupted copy. That may take long, so a pass does it once. */
+    private CompletableFuture<Void> renewKeyChain(BackupContext context, ShardFiles files) {
+        ShardFiles.Base base = Objects.requireNonNull(files.getBase());
+        if (latest.metadata().getSetting(Setting.KEY_RETENTION_MILLIS) == 0
+                || base.keyCount() <= base.keyChainId()
+                || !files.getKeyChain(base.keyChainId()).isRenewalDue(options.minReplayBytes())
+                || hasRenewedKeys.getAndSet(true)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        long lastId = files.getLastKeyChainId();
+        return new KeyCopier(context, files, lastId > base.keyChainId() ? lastId : base.keyCount()).completeBase();
     }
 
     /** The next follower that opens the directory finds those that remain. */

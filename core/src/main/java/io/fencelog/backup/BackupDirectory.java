@@ -6,12 +6,17 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.objects.DirectoryStore;
 import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,24 @@ public final class BackupDirectory {
     private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
     private final Map<ShardGeneration, ShardFiles> filesByShard = new ConcurrentHashMap<>();
 
+    /** The generations whose merged files have been listed, or null for all. The others are listed on their first use. */
+    private final @Nullable Set<ShardGeneration> listedKeys;
+
+    /**
+     * What a listing covers.
+     *
+     * @param listsAllManifests without it, the directory may know only the latest backup
+     * @param listsAllRecords without it, the merged files are those that restore and continue {@code backupNumber}, or else the latest backup
+     */
+    record Scope(
+            boolean listsAllManifests,
+            boolean listsAllRecords,
+            @Nullable Long backupNumber) {
+        static final Scope ALL = new Scope(true, true, null);
+        static final Scope LATEST = new Scope(true, false, null);
+        static final Scope WRITER = new Scope(false, false, null);
+    }
+
     /** Receives the parts of a file in order. A {@link DamagedFileException} is reported as damage to that file. */
     @FunctionalInterface
     interface Visitor<T> {
@@ -43,43 +66,59 @@ public final class BackupDirectory {
      * A listing is not atomic, so each one follows those of the files that depend on it: a completion needs its manifest, a
      * manifest needs its data, a deleted tail file its merged file, and any other deletion its pruning.
      */
-    private BackupDirectory(ObjectStore store, boolean listsAllManifests) throws IOException {
+    private BackupDirectory(ObjectStore store, Scope scope) throws IOException {
         this.store = store;
         instance = BackupInstance.read(store);
         files.add(instance.file());
         files.addAll(listFiles(store, Kind.COMPLETION));
         List<BackupFile> latestManifests =
-                listsAllManifests ? List.of() : listManifestsFrom(findMaxNumber(files, Kind.COMPLETION));
+                scope.listsAllManifests() ? List.of() : listManifestsFrom(findMaxNumber(files, Kind.COMPLETION));
         files.addAll(latestManifests.isEmpty() ? listFiles(store, Kind.MANIFEST) : latestManifests);
         latestNumber = Math.max(findMaxNumber(files, Kind.COMPLETION), findMaxNumber(files, Kind.MANIFEST));
-        files.addAll(listFiles(store, Kind.TAIL));
-        files.addAll(listFiles(store, Kind.RECORDS, Kind.STATE, Kind.KEYS));
+        List<BackupManifest.ShardCut> cuts = scope.listsAllRecords()
+                ? List.of()
+                : findCuts(Objects.requireNonNullElse(scope.backupNumber(), latestNumber));
+        List<BackupFile> tails = listFiles(store, Kind.TAIL);
+        files.addAll(tails);
+        files.addAll(cuts.isEmpty() ? listFiles(store, Kind.RECORDS) : RecordWindows.listFiles(store, cuts, tails));
+        files.addAll(listFiles(store, Kind.STATE, Kind.KEYS, Kind.KEYSET));
         files.addAll(listFiles(store, Kind.PRUNING));
         pruningNumber = findMaxNumber(files, Kind.PRUNING);
         pruning = pruningNumber == 0 ? Pruning.NONE : readPruning(pruningNumber);
         for (BackupFile file : files) {
             if (file.kind().belongsToShard()) {
-                getShardFiles(ShardGeneration.of(file)).addFile(file);
+                getListedFiles(ShardGeneration.of(file)).addFile(file);
             } else if (file.kind() == Kind.MANIFEST && pruning.keepsManifest(file.getNumber())) {
                 manifests.put(file.getNumber(), file);
             }
         }
+        listedKeys = cuts.isEmpty() ? null : new HashSet<>();
+        for (int shard = 0; shard < cuts.size(); shard++) {
+            ShardGeneration key = new ShardGeneration(shard, cuts.get(shard).generation());
+            Objects.requireNonNull(listedKeys).add(key);
+            getListedFiles(key).adoptRecordCount(cuts.get(shard));
+        }
     }
 
     public static BackupDirectory open(ObjectStore store) throws IOException {
-        return open(store, true);
+        return open(store, Scope.ALL);
+    }
+
+    /** Reads backup {@code number}, or else the latest, in a time that does not depend on the archived records before it. It can only be restored. */
+    public static Backup readForRestore(ObjectStore store, @Nullable Long number) throws IOException {
+        BackupDirectory directory = open(store, new Scope(true, false, number));
+        return number == null ? directory.readLatestBackup() : directory.readBackup(number);
     }
 
     public static BackupDirectory open(Disk disk) throws IOException {
         return open(new DirectoryStore(disk));
     }
 
-    /** Without {@code listsAllManifests}, the result may know only the latest backup, and its cost does not depend on the others. */
-    static BackupDirectory open(ObjectStore store, boolean listsAllManifests) throws IOException {
-        BackupDirectory directory = new BackupDirectory(store, listsAllManifests);
+    static BackupDirectory open(ObjectStore store, Scope scope) throws IOException {
+        BackupDirectory directory = new BackupDirectory(store, scope);
         // A prune has passed all listed manifests.
         boolean isOutdated = directory.pruningNumber > 0 && directory.latestNumber < directory.pruning.firstNumber();
-        return isOutdated ? new BackupDirectory(store, listsAllManifests) : directory;
+        return isOutdated ? new BackupDirectory(store, scope) : directory;
     }
 
     static List<BackupFile> listFiles(ObjectStore store, Kind... kinds) throws IOException {
@@ -98,6 +137,20 @@ public final class BackupDirectory {
                 .mapToLong(BackupFile::getNumber)
                 .max()
                 .orElse(0);
+    }
+
+    /** Returns no cut if the manifest is missing or damaged, which {@link #readBackup} reports. */
+    private List<BackupManifest.ShardCut> findCuts(long number) throws IOException {
+        Optional<BackupFile> manifest = files.stream()
+                .filter(file -> file.kind() == Kind.MANIFEST && file.getNumber() == number)
+                .findFirst();
+        try {
+            return manifest.isEmpty()
+                    ? List.of()
+                    : readManifest(manifest.get()).getManifest().cuts();
+        } catch (BackupException e) {
+            return List.of();
+        }
     }
 
     private List<BackupFile> listManifestsFrom(long firstNumber) throws IOException {
@@ -165,12 +218,20 @@ public final class BackupDirectory {
                             ? ""
                             : "; the backups before " + pruning.firstNumber() + " were pruned"));
         }
+        return readManifest(file);
+    }
+
+    private Backup readManifest(BackupFile file) throws IOException {
+        long number = file.getNumber();
         List<Backup> decoded = new ArrayList<>();
         openFile(file, reader -> {
             BackupManifest manifest = BackupManifest.decode(reader.readFrame());
             BackupLineage lineage = file.hasFixedName()
                     ? BackupLineage.decode(reader.readFrame(), number)
                     : new BackupLineage(number, 0);
+            if (file.hasFixedName() && reader.hasFrame()) {
+                manifest = manifest.decodeKeyChains(reader.readFrame());
+            }
             if (reader.hasFrame()) {
                 throw new DamagedFileException("it has a frame after the manifest");
             }
@@ -205,7 +266,21 @@ public final class BackupDirectory {
         return getShardFiles(new ShardGeneration(shard, generation));
     }
 
-    ShardFiles getShardFiles(ShardGeneration key) {
+    synchronized ShardFiles getShardFiles(ShardGeneration key) {
+        ShardFiles shardFiles = getListedFiles(key);
+        if (listedKeys != null && !listedKeys.contains(key)) {
+            try {
+                listByPrefix(store, List.of(key.getRecordsPrefix())).forEach(shardFiles::addFile);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            listedKeys.add(key);
+        }
+        return shardFiles;
+    }
+
+    /** Like {@link #getShardFiles}, but it never lists the store. */
+    ShardFiles getListedFiles(ShardGeneration key) {
         return filesByShard.computeIfAbsent(
                 key, unused -> new ShardFiles(key.shard(), key.generation(), pruning.getFloor(key)));
     }
@@ -251,8 +326,7 @@ public final class BackupDirectory {
         if (tryOpenFile(file, BackupFileReader.RANGE_BYTES, visitor)) {
             return file;
         }
-        String prefix = Kind.RECORDS.getPrefix() + file.getShard() + "_" + file.getGeneration() + "_";
-        BackupFile merged = listByPrefix(store, List.of(prefix)).stream()
+        BackupFile merged = listByPrefix(store, List.of(ShardGeneration.of(file).getRecordsPrefix())).stream()
                 .filter(candidate -> candidate.contains(file))
                 .max(Comparator.comparingLong(candidate -> candidate.getExtent().lastIndex()))
                 .orElseThrow(() -> createDeletionFailure(file));

@@ -34,7 +34,7 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         FOLLOWED(0),
         /** Fixed name with a sequence number; one frame with a {@link Pruning}. */
         PRUNING(1),
-        /** Backup number; one frame with a {@link BackupManifest}. From format version 4 on: fixed name, and a {@link BackupLineage}. */
+        /** Backup number; one frame with a {@link BackupManifest}. From format version 4 on: fixed name, a {@link BackupLineage}, and the IDs of the shards' key chains unless all are 0. */
         MANIFEST(1),
         /** Backup number; no frame. Follows the manifest, and tells its loss from an unfinished backup. */
         COMPLETION(1),
@@ -42,6 +42,8 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         STATE(3),
         /** Shard, generation, first and end ordinal; each frame is a chunk of the index of idempotency keys. */
         KEYS(4),
+        /** As {@link #KEYS}, with the ID of a later {@link KeyChain} as a fifth field. */
+        KEYSET(5),
         /** Shard, generation, the fields of an {@link Extent} and a digest of its last entry; each frame is a history chunk. */
         RECORDS(7),
         /** As {@link #RECORDS}, but small. A follower merges such files into one of that kind, and then deletes them. */
@@ -62,7 +64,7 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
         }
 
         boolean belongsToShard() {
-            return this == STATE || this == KEYS || holdsRecords();
+            return this == STATE || this == KEYS || this == KEYSET || holdsRecords();
         }
 
         boolean holdsRecords() {
@@ -132,6 +134,10 @@ record BackupFile(Kind kind, List<Long> fields, long fileBytes, long checksum) {
 
     long getEndOrdinal() {
         return fields.get(3);
+    }
+
+    long getKeyChainId() {
+        return kind == Kind.KEYSET ? fields.get(4) : 0;
     }
 
     Extent getExtent() {

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds one backup after another to a directory, and keeps its checkpoint. It lists the directory once, so the cost of a backup
- * does not depend on the earlier ones. While another process adds backups, it stands by.
+ * Adds one backup after another to a directory, and keeps its checkpoint. It lists the recent files once, and forgets old ones, so its cost
+ * does not depend on the earlier backups. While another process adds backups, it stands by.
  */
 public final class BackupFollower {
     /** Enough for a backup and for the maintenance beside it. */
@@ -144,6 +144,10 @@ public final class BackupFollower {
             listener.onBackup(manifest, job.getProgress());
             if (previous != null) {
                 reportMissedRecords(current.directory, previous, manifest);
+            }
+            for (int shard = 0; shard < manifest.cuts().size(); shard++) {
+                BackupManifest.ShardCut cut = manifest.cuts().get(shard);
+                current.directory.getShardFiles(shard, cut.generation()).forgetFilesBefore(cut);
             }
             if (maintenance.isDone() && manifest.number() >= nextMaintenanceNumber) {
                 maintenance = startMaintenance(current, manifest);

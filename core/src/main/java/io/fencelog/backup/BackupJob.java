@@ -192,7 +192,8 @@ public final class BackupJob {
     private synchronized List<Backup> readGenerationBoundaries() {
         if (boundaryBackups == null) {
             try {
-                BackupDirectory directory = BackupDirectory.open(context.getDirectory().store);
+                BackupDirectory directory =
+                        BackupDirectory.open(context.getDirectory().store, BackupDirectory.Scope.LATEST);
                 boundaryBackups = directory.readGenerationBoundaries(
                         directory.readBackup(Objects.requireNonNull(previous).number()));
             } catch (IOException e) {

@@ -68,6 +68,7 @@ public record BackupManifest(
      * @param filesChecksum covers the names, and with them the contents, of the files that a restore reads; or {@link #ANY_FILES}
      * @param archivedRecordCount the records of {@code generation} below {@code endOffset} that the directory holds or has pruned
      * @param abandoned the retained records that the shard itself lacks
+     * @param keyChainId the {@link KeyChain} that has those keys
      */
     public record ShardCut(
             long generation,
@@ -78,7 +79,8 @@ public record BackupManifest(
             long keyCount,
             long filesChecksum,
             long archivedRecordCount,
-            AbandonedRecords abandoned) {
+            AbandonedRecords abandoned,
+            long keyChainId) {
         /** A merge or a second writer may change which files hold the entries of the cut. */
         static final long ANY_FILES = -1;
 
@@ -96,7 +98,22 @@ public record BackupManifest(
                     keyCount,
                     checksum,
                     recordCount,
-                    abandoned);
+                    abandoned,
+                    keyChainId);
+        }
+
+        ShardCut withKeyChain(long id) {
+            return new ShardCut(
+                    generation,
+                    index,
+                    trimOffset,
+                    endOffset,
+                    snapshotIndex,
+                    keyCount,
+                    filesChecksum,
+                    archivedRecordCount,
+                    abandoned,
+                    id);
         }
     }
 
@@ -129,7 +146,8 @@ public record BackupManifest(
                         input.getLong(),
                         input.getLong(),
                         input.getLong(),
-                        hasTrailer ? AbandonedRecords.decode(trailer) : AbandonedRecords.NONE));
+                        hasTrailer ? AbandonedRecords.decode(trailer) : AbandonedRecords.NONE,
+                        0));
             }
             ByteBuffer offsets = LittleEndian.wrap(trailer.readAllBytes());
             List<Long> survivingOffsets = Stream.generate(offsets::getLong)
@@ -184,5 +202,28 @@ public record BackupManifest(
         regainedRecords.forEach(regained ->
                 output.putInt(regained.shard()).putLong(regained.backupNumber()).putLong(regained.endOffset()));
         return bytes;
+    }
+
+    /** Returns the frames that follow the {@link BackupLineage}: none, or one with an int64 for each shard. */
+    List<byte[]> encodeKeyChains() {
+        ByteBuffer output = LittleEndian.wrap(new byte[cuts.size() * Long.BYTES]);
+        cuts.forEach(cut -> output.putLong(cut.keyChainId()));
+        return cuts.stream().allMatch(cut -> cut.keyChainId() == 0) ? List.of() : List.of(output.array());
+    }
+
+    /** Reverses {@link #encodeKeyChains}. */
+    BackupManifest decodeKeyChains(byte[] frame) throws DamagedFileException {
+        if (frame.length != cuts.size() * Long.BYTES) {
+            throw new DamagedFileException("the manifest has key chains of length=" + frame.length);
+        }
+        ByteBuffer input = LittleEndian.wrap(frame);
+        return new BackupManifest(
+                number,
+                timeMillis,
+                metadata,
+                cuts.stream().map(cut -> cut.withKeyChain(input.getLong())).toList(),
+                keepsCheckpoint,
+                survivingOffsets,
+                regainedRecords);
     }
 }

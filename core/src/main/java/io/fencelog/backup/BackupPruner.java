@@ -11,21 +11,31 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Deletes old backups, and optionally old records.
  *
  * <p>Invariant: it keeps the latest backup, and deletes only files that precede what the kept backups need. Within a generation,
- * the snapshot and the trim offset of a later backup are never lower, so a writer may run beside it.
+ * the snapshot, the key chain and the trim offset of a later backup are never lower, so a writer may run beside it.
  */
 public final class BackupPruner {
+    /** About 50 MB of heap. */
+    private static final int MAX_LISTED_FILES = 200_000;
+
+    /** The last listed file of a shard stays until the next round. */
+    private static final int MIN_FILES_PER_SHARD = 4;
+
     private final BackupDirectory directory;
     private final Backup latest;
     private final long keepSinceMillis;
@@ -36,8 +46,19 @@ public final class BackupPruner {
     /** The generations that only pruned backups have. Any other belongs to a backup that may still be running. */
     private final Set<ShardGeneration> endedGenerations = new HashSet<>();
 
+    private boolean hasUnlistedWork;
+
     /** What one prune has deleted. {@code firstBackup} is the oldest that remains. */
-    public record Result(long firstBackup, long backupCount, long recordCount, int fileCount, long bytes) {}
+    public record Result(long firstBackup, long backupCount, long recordCount, int fileCount, long bytes) {
+        Result add(Result later) {
+            return new Result(
+                    later.firstBackup,
+                    backupCount + later.backupCount,
+                    recordCount + later.recordCount,
+                    fileCount + later.fileCount,
+                    bytes + later.bytes);
+        }
+    }
 
     private BackupPruner(BackupDirectory directory, long keepSinceMillis) throws IOException {
         this.directory = directory;
@@ -50,16 +71,38 @@ public final class BackupPruner {
      * that time which no kept backup needs.
      */
     public static Result prune(ObjectStore store, long keepSinceMillis, boolean deletesRecords) throws IOException {
+        return prune(store, keepSinceMillis, deletesRecords, MAX_LISTED_FILES);
+    }
+
+    /** Holds the names of about {@code maxListedFiles} old files at a time, and starts again while it deletes all of a shard's. */
+    public static Result prune(ObjectStore store, long keepSinceMillis, boolean deletesRecords, int maxListedFiles)
+            throws IOException {
         // Taking the lock would create a missing directory.
         if (BackupDirectory.listFiles(store, Kind.INSTANCE).isEmpty()) {
             throw new BackupException("backupDirectory=" + store + " holds no backup");
         }
         try (Closeable unused = store.acquireLock(ObjectStore.Role.PRUNER)) {
-            return new BackupPruner(BackupDirectory.open(store), keepSinceMillis).prune(deletesRecords);
+            Result total = new Result(0, 0, 0, 0, 0);
+            BackupPruner pruner;
+            do {
+                pruner = new BackupPruner(BackupDirectory.open(store, BackupDirectory.Scope.LATEST), keepSinceMillis);
+                total = total.add(pruner.prune(
+                        deletesRecords
+                                ? Math.max(
+                                        MIN_FILES_PER_SHARD,
+                                        maxListedFiles
+                                                / pruner.latest
+                                                        .getManifest()
+                                                        .cuts()
+                                                        .size())
+                                : 0));
+            } while (pruner.hasUnlistedWork);
+            return total;
         }
     }
 
-    private Result prune(boolean deletesRecords) throws IOException {
+    /** Deletes no record if {@code maxFilesPerShard} is 0. */
+    private Result prune(int maxFilesPerShard) throws IOException {
         Pruning previous = directory.pruning;
         Backup first = findFirstKeptBackup();
         long firstNumber = first.getManifest().number();
@@ -67,18 +110,34 @@ public final class BackupPruner {
         latest.checkComplete();
         Set<Long> boundaryNumbers = classifyGenerations(first);
         Map<ShardGeneration, Pruning.Floor> floors = new HashMap<>(previous.floors());
-        if (deletesRecords) {
+        Map<ShardGeneration, NavigableSet<BackupFile>> oldestFiles =
+                maxFilesPerShard == 0 ? Map.of() : listOldestFiles(maxFilesPerShard);
+        if (maxFilesPerShard > 0) {
             Stream.concat(firstKeptCuts.keySet().stream(), endedGenerations.stream())
-                    .forEach(key -> floors.put(key, findFloor(key)));
+                    .forEach(key -> floors.put(
+                            key,
+                            findFloor(
+                                    key,
+                                    oldestFiles.getOrDefault(key, Collections.emptyNavigableSet()),
+                                    maxFilesPerShard)));
             floors.values().removeIf(Pruning.Floor.NONE::equals);
         }
         Pruning pruning = new Pruning(firstNumber, boundaryNumbers, floors);
         if (!pruning.equals(previous)) {
             writePruning(pruning);
         }
-        List<BackupFile> obsolete = directory.getFiles().stream()
+        List<BackupFile> obsolete = Stream.concat(
+                        directory.getFiles().stream(),
+                        oldestFiles.values().stream().flatMap(Set::stream))
                 .filter(file -> isObsolete(file, pruning))
+                .distinct()
                 .toList();
+        hasUnlistedWork = oldestFiles.values().stream()
+                .anyMatch(files -> files.size() == maxFilesPerShard
+                        && files.stream()
+                                        .filter(file -> isObsolete(file, pruning))
+                                        .count()
+                                >= maxFilesPerShard / 2);
         directory.deleteFiles(obsolete);
         return new Result(
                 firstNumber,
@@ -132,12 +191,35 @@ public final class BackupPruner {
         return boundaryNumbers;
     }
 
+    /** Streams the names of all merged files, and keeps the first {@code maxCount} of each shard and generation. */
+    private Map<ShardGeneration, NavigableSet<BackupFile>> listOldestFiles(int maxCount) throws IOException {
+        Map<ShardGeneration, NavigableSet<BackupFile>> filesByKey = new HashMap<>();
+        directory.store.visitNames(
+                List.of(Kind.RECORDS.getPrefix()),
+                name -> BackupFile.parseName(name).ifPresent(file -> {
+                    NavigableSet<BackupFile> files = filesByKey.computeIfAbsent(
+                            ShardGeneration.of(file),
+                            unused -> new TreeSet<>(Comparator.comparingLong(BackupFile::getStart)
+                                    .thenComparing(BackupFile::toString)));
+                    files.add(file);
+                    if (files.size() > maxCount) {
+                        files.pollLast();
+                    }
+                }));
+        return filesByKey;
+    }
+
     /** The manifests of an earlier prune are gone, so only the entries themselves tell their age. */
-    private Pruning.Floor findFloor(ShardGeneration key) {
-        ShardFiles files = directory.getShardFiles(key);
+    private Pruning.Floor findFloor(ShardGeneration key, NavigableSet<BackupFile> oldestFiles, int maxCount) {
+        ShardFiles files = new ShardFiles(key.shard(), key.generation(), directory.pruning.getFloor(key));
+        // Unlisted files may start here.
+        long maxStart = oldestFiles.size() == maxCount ? oldestFiles.last().getStart() : Long.MAX_VALUE;
+        Stream.concat(directory.getListedFiles(key).getTailFiles().stream(), oldestFiles.stream())
+                .filter(file -> file.getStart() <= maxStart)
+                .forEach(files::addFile);
         BackupManifest.ShardCut cut = firstKeptCuts.get(key);
         List<BackupFile> unneeded = files.records.values().stream()
-                .takeWhile(file -> cut == null || (precedesCut(file.getExtent(), cut) && !isLast(files, file)))
+                .takeWhile(file -> file.getStart() < maxStart && (cut == null || files.isExpendable(file, cut)))
                 .toList();
         int oldCount =
                 BinarySearch.findFirstIndex(unneeded.size(), index -> !startsBeforeKeptTime(unneeded.get(index)));
@@ -151,15 +233,6 @@ public final class BackupPruner {
         Extent last = unneeded.get(oldCount - 1).getExtent();
         // A file that overlaps the last pruned one may hold later entries, which the next prune judges.
         return new Pruning.Floor(last.lastIndex(), last.endOffset(), files.countRecords(last.endOffset()));
-    }
-
-    private static boolean precedesCut(Extent extent, BackupManifest.ShardCut cut) {
-        return extent.endOffset() <= cut.trimOffset() && extent.lastIndex() <= cut.snapshotIndex();
-    }
-
-    /** The next backup continues after the last file. */
-    private static boolean isLast(ShardFiles files, BackupFile file) {
-        return files.records.higherKey(file.getStart()) == null;
     }
 
     private boolean startsBeforeKeptTime(BackupFile file) {
@@ -205,15 +278,15 @@ public final class BackupPruner {
             case RECORDS, TAIL ->
                 file.getExtent().lastIndex()
                         <= pruning.getFloor(ShardGeneration.of(file)).lastIndex();
-            case STATE -> {
-                BackupManifest.ShardCut cut = firstKeptCuts.get(ShardGeneration.of(file));
-                yield cut == null
-                        ? endedGenerations.contains(ShardGeneration.of(file))
-                        : file.getStart() < cut.snapshotIndex();
-            }
-            case KEYS -> endedGenerations.contains(ShardGeneration.of(file));
+            case STATE -> precedesKeptCuts(file, cut -> file.getStart() < cut.snapshotIndex());
+            case KEYS, KEYSET -> precedesKeptCuts(file, cut -> file.getKeyChainId() < cut.keyChainId());
             case INSTANCE, CLAIM, FOLLOWED, PRUNING -> false;
         };
+    }
+
+    private boolean precedesKeptCuts(BackupFile file, Predicate<BackupManifest.ShardCut> precedesCut) {
+        BackupManifest.ShardCut cut = firstKeptCuts.get(ShardGeneration.of(file));
+        return cut == null ? endedGenerations.contains(ShardGeneration.of(file)) : precedesCut.test(cut);
     }
 
     private static long countRecords(Pruning pruning) {

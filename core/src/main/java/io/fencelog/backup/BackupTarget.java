@@ -2,6 +2,7 @@ package io.fencelog.backup;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
+import io.fencelog.backup.BackupDirectory.Scope;
 import io.fencelog.backup.BackupFile.Kind;
 import io.fencelog.protocol.ClusterIdentity;
 import io.fencelog.protocol.ClusterMetadata;
@@ -15,6 +16,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +83,7 @@ final class BackupTarget {
             store.prepareWrites(true);
             writeInstanceFile(store, instanceId, newDirectoryId, newOwner.getBytes(StandardCharsets.US_ASCII));
         }
-        BackupDirectory directory = BackupDirectory.open(store, false);
+        BackupDirectory directory = BackupDirectory.open(store, Scope.WRITER);
         directory.instance.checkCluster(store, instanceId);
         if (!isNew) {
             store.prepareWrites(false);
@@ -135,7 +137,7 @@ final class BackupTarget {
             BackupManifest.ShardCut cut = cuts.get(shard);
             ShardFiles files = directory.getShardFiles(shard, cut.generation());
             if (files.findDefect(cut) == null) {
-                files.offerBase(new ShardFiles.Base(cut.snapshotIndex(), cut.keyCount()));
+                files.offerBase(new ShardFiles.Base(cut.snapshotIndex(), cut.keyCount(), cut.keyChainId()));
             }
         }
         long completedNumber = BackupDirectory.findMaxNumber(directory.getFiles(), Kind.COMPLETION);
@@ -149,7 +151,8 @@ final class BackupTarget {
     }
 
     private boolean isMerged(BackupFile tail) {
-        BackupFile container = directory.getShardFiles(ShardGeneration.of(tail)).findContainer(tail);
+        BackupFile container =
+                directory.getListedFiles(ShardGeneration.of(tail)).findContainer(tail);
         return container != null && container.kind() == Kind.RECORDS;
     }
 
@@ -185,7 +188,10 @@ final class BackupTarget {
                         directory.store,
                         directory.getInstanceId(),
                         BackupFile.withFixedName(Kind.MANIFEST, number),
-                        List.of(manifest.encode(), lineage.encode()))
+                        Stream.concat(
+                                        Stream.of(manifest.encode(), lineage.encode()),
+                                        manifest.encodeKeyChains().stream())
+                                .toList())
                 || isPruned(number)) {
             throw new BackupConflictException(directory.formatFinding(
                     "got backup=%d from another process, which may still be running; this backup was not added"

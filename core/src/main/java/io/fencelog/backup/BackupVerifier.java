@@ -75,7 +75,8 @@ public final class BackupVerifier {
 
     private static boolean hasSameBase(Backup earlier, Backup later, int shard) {
         return earlier.getCut(shard).generation() == later.getCut(shard).generation()
-                && earlier.getCut(shard).snapshotIndex() == later.getCut(shard).snapshotIndex();
+                && earlier.getCut(shard).snapshotIndex() == later.getCut(shard).snapshotIndex()
+                && earlier.getCut(shard).keyChainId() == later.getCut(shard).keyChainId();
     }
 
     /** Continues {@code previous}, if there is one, and returns null after a failure. That counts for {@code passedBackups} too. */

@@ -13,28 +13,27 @@ import org.jspecify.annotations.Nullable;
 final class KeyCopier {
     private final BackupContext context;
     private final ShardFiles files;
+    private final KeyChain chain;
     private long keyCount;
     private @Nullable Transfer transfer;
 
     private record Transfer(BackupFileWriter writer, KeyCursor next) {}
 
-    KeyCopier(BackupContext context, ShardFiles files) {
+    KeyCopier(BackupContext context, ShardFiles files, long chainId) {
+        chain = files.getKeyChain(chainId);
         this.context = context;
         this.files = files;
     }
 
-    /** Copies the keys that the shard had settled at {@code minIndex} or later, and that the directory lacks. */
-    CompletableFuture<Void> copyKeys(long minIndex) {
+    /** Copies the keys of the directory's latest snapshot into the chain, after which backups can replay from it. */
+    CompletableFuture<Void> completeBase() {
+        long snapshotIndex = files.snapshots.lastKey();
         return context.source()
-                .fetchBytes(files.shard, new BackupRequest.DescribeKeys(files.generation, minIndex))
+                .fetchBytes(files.shard, new BackupRequest.DescribeKeys(files.generation, snapshotIndex))
                 .thenAccept(bytes -> keyCount = BackupLayouts.decode(BackupRequest.KeyCount.class, bytes)
                         .keyCount())
-                .thenCompose(unused -> context.repeatStep(this::copyNextChunk));
-    }
-
-    /** Returns the number of keys of the last {@link #copyKeys}. */
-    long getKeyCount() {
-        return keyCount;
+                .thenCompose(unused -> context.repeatStep(this::copyNextChunk))
+                .thenRun(() -> files.offerBase(new ShardFiles.Base(snapshotIndex, keyCount, chain.id)));
     }
 
     private CompletableFuture<Boolean> copyNextChunk() {
@@ -47,7 +46,7 @@ final class KeyCopier {
     }
 
     private KeyCursor findMissingRange() {
-        RangeSet.Range missing = files.findMissingOrdinals(keyCount);
+        RangeSet.Range missing = chain.findMissingOrdinals(keyCount);
         return new KeyCursor(missing.start(), missing.end(), KeyId.MIN);
     }
 
@@ -56,16 +55,13 @@ final class KeyCopier {
         KeyChunk chunk = BackupContext.decodeReply(files.shard, () -> KeyChunk.decode(bytes));
         BackupFileWriter writer = transfer != null && transfer.next().equals(chunk.start())
                 ? transfer.writer()
-                : context.partialFiles().startFile(BackupFile.Kind.KEYS, files.shard);
+                : context.partialFiles().startFile(chain.getFileKind(), files.shard);
         context.appendFrame(writer, bytes);
         KeyCursor next = chunk.getNextCursor(chunk.start().endOrdinal());
         transfer = next == null ? null : new Transfer(writer, next);
         if (next == null) {
-            files.addFile(writer.finishFile(
-                    (long) files.shard,
-                    files.generation,
-                    chunk.start().fromOrdinal(),
-                    chunk.start().endOrdinal()));
+            chain.addFile(writer.finishFile(chain.createFields(
+                    files, chunk.start().fromOrdinal(), chunk.start().endOrdinal())));
         }
     }
 }

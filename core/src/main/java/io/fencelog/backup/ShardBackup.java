@@ -132,7 +132,7 @@ final class ShardBackup {
                             : new SnapshotCopier(context, files, minIndex).copySnapshot();
                 }))
                 .thenRun(records::finishFile)
-                .thenCompose(unused -> SnapshotCopier.completeBase(context, files))
+                .thenCompose(unused -> new KeyCopier(context, files, files.getCurrentKeyChainId()).completeBase())
                 .thenRun(() -> base = files.getBase());
     }
 
@@ -170,7 +170,8 @@ final class ShardBackup {
                 chosen.keyCount(),
                 0,
                 0,
-                abandoned);
+                abandoned,
+                chosen.keyChainId());
         boolean isFollowing = context.target().isFollowing;
         boolean hasFixedFiles = !isFollowing
                 && context.getDirectory().store.hasLocks()

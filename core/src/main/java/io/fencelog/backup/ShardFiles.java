@@ -3,7 +3,6 @@ package io.fencelog.backup;
 import io.fencelog.replica.state.AbandonedRecords;
 import io.fencelog.storage.segment.Extent;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
@@ -31,8 +30,7 @@ final class ShardFiles {
     /** By first index. No file is contained in another, so their last indexes ascend too. */
     final NavigableMap<Long, BackupFile> records = new ConcurrentSkipListMap<>();
 
-    /** Each file starts at 0 or at the end of another, so any file with a given end continues a chain from 0. */
-    private final NavigableMap<Long, BackupFile> keysByEnd = new ConcurrentSkipListMap<>();
+    private final NavigableMap<Long, KeyChain> keyChains = new ConcurrentSkipListMap<>();
 
     /** The first indexes of the tail files in {@link #records}. */
     private final NavigableMap<Long, BackupFile> tails = new ConcurrentSkipListMap<>();
@@ -41,8 +39,11 @@ final class ShardFiles {
     private final RangeSet offsets = new RangeSet();
     private @Nullable Base base;
 
+    /** The records of the files that {@link RecordWindows} has left out. */
+    private volatile long unlistedRecordCount;
+
     /** A stored snapshot, and a count of stored keys that includes the snapshot's. */
-    record Base(long snapshotIndex, long keyCount) {}
+    record Base(long snapshotIndex, long keyCount, long keyChainId) {}
 
     ShardFiles(int shard, long generation, Pruning.Floor floor) {
         this.shard = shard;
@@ -53,7 +54,7 @@ final class ShardFiles {
     void addFile(BackupFile file) {
         switch (file.kind()) {
             case STATE -> snapshots.put(file.getStart(), file);
-            case KEYS -> keysByEnd.put(file.getEndOrdinal(), file);
+            case KEYS, KEYSET -> getKeyChain(file.getKeyChainId()).addFile(file);
             default -> addRecordFile(file);
         }
     }
@@ -98,9 +99,10 @@ final class ShardFiles {
         return base;
     }
 
-    /** Keeps the later of the current base and {@code candidate}. */
+    /** Keeps the later of the current base and {@code candidate}. A prune relies on neither the snapshot nor the chain going back. */
     synchronized void offerBase(Base candidate) {
-        if (base == null || candidate.snapshotIndex() >= base.snapshotIndex()) {
+        if (base == null
+                || (candidate.snapshotIndex() >= base.snapshotIndex() && candidate.keyChainId() >= base.keyChainId())) {
             base = candidate;
         }
     }
@@ -137,23 +139,46 @@ final class ShardFiles {
                 || Math.max(cut.snapshotIndex() + 1, extent.firstIndex()) <= Math.min(cut.index(), extent.lastIndex());
     }
 
-    /** Returns the consecutive files that end with the keys below {@code keyCount}. They start at 0 unless one is missing. */
-    Deque<BackupFile> selectKeyFiles(long keyCount) {
-        Deque<BackupFile> chain = new ArrayDeque<>();
-        Map.Entry<Long, BackupFile> last = keyCount == 0 ? null : keysByEnd.ceilingEntry(keyCount);
-        for (BackupFile file = last == null ? null : last.getValue();
-                file != null && file.getStart() < file.getEndOrdinal();
-                file = keysByEnd.get(file.getStart())) {
-            chain.addFirst(file);
-        }
-        return chain;
+    KeyChain getKeyChain(long id) {
+        return keyChains.computeIfAbsent(id, KeyChain::new);
     }
 
-    /** Returns the last range of ordinals that {@link #selectKeyFiles} lacks, which is empty if it lacks none. */
-    RangeSet.Range findMissingOrdinals(long keyCount) {
-        Deque<BackupFile> chain = selectKeyFiles(keyCount);
-        long endOrdinal = chain.isEmpty() ? keyCount : chain.getFirst().getStart();
-        return new RangeSet.Range(Objects.requireNonNullElse(keysByEnd.lowerKey(endOrdinal), 0L), endOrdinal);
+    /** Returns the ID of the latest chain, which may be incomplete. */
+    long getLastKeyChainId() {
+        return keyChains.isEmpty() ? 0 : keyChains.lastKey();
+    }
+
+    /** Returns the ID of the chain that backups extend. */
+    synchronized long getCurrentKeyChainId() {
+        return base == null ? getLastKeyChainId() : base.keyChainId();
+    }
+
+    Deque<BackupFile> selectKeyFiles(BackupManifest.ShardCut cut) {
+        return getKeyChain(cut.keyChainId()).selectFiles(cut.keyCount());
+    }
+
+    /** Drops the names that neither {@code cut} nor a later backup needs, so that a follower's heap does not grow. The counts stay. */
+    synchronized void forgetFilesBefore(BackupManifest.ShardCut cut) {
+        snapshots.headMap(cut.snapshotIndex()).clear();
+        keyChains.headMap(cut.keyChainId()).clear();
+        for (BackupFile file : records.values()) {
+            if (file.kind() == BackupFile.Kind.TAIL || !isExpendable(file, cut)) {
+                break;
+            }
+            records.remove(file.getStart());
+        }
+    }
+
+    /** Returns whether {@code cut} needs nothing of {@code file}, which is not the last: the next backup continues after that. */
+    boolean isExpendable(BackupFile file, BackupManifest.ShardCut cut) {
+        return file.getExtent().endOffset() <= cut.trimOffset()
+                && file.getExtent().lastIndex() <= cut.snapshotIndex()
+                && records.higherKey(file.getStart()) != null;
+    }
+
+    /** Takes the number of records before the listed files from {@code cut}. */
+    void adoptRecordCount(BackupManifest.ShardCut cut) {
+        unlistedRecordCount = Math.max(0, cut.archivedRecordCount() - countRecords(cut.endOffset()));
     }
 
     /** Returns the first index from {@code fromIndex} on whose entry is not stored. */
@@ -195,7 +220,7 @@ final class ShardFiles {
 
     /** Counts the records below {@code endOffset} that are stored, and all that were pruned. */
     long countRecords(long endOffset) {
-        return floor.recordCount() + offsets.countBetween(floor.endOffset(), endOffset);
+        return floor.recordCount() + unlistedRecordCount + offsets.countBetween(floor.endOffset(), endOffset);
     }
 
     /** Requires the snapshot of {@code cut}. */
@@ -206,10 +231,7 @@ final class ShardFiles {
     }
 
     List<BackupFile> selectRestoredFiles(BackupManifest.ShardCut cut) {
-        return Stream.of(
-                        List.of(getSnapshot(cut.snapshotIndex())),
-                        selectKeyFiles(cut.keyCount()),
-                        selectRecordFiles(cut))
+        return Stream.of(List.of(getSnapshot(cut.snapshotIndex())), selectKeyFiles(cut), selectRecordFiles(cut))
                 .flatMap(Collection::stream)
                 .toList();
     }
@@ -225,7 +247,7 @@ final class ShardFiles {
         if (defect != null) {
             return defect;
         }
-        RangeSet.Range missingOrdinals = findMissingOrdinals(cut.keyCount());
+        RangeSet.Range missingOrdinals = getKeyChain(cut.keyChainId()).findMissingOrdinals(cut.keyCount());
         if (missingOrdinals.getLength() > 0) {
             return "the file with the idempotency key at ordinal=" + missingOrdinals.start() + " is missing";
         }
@@ -237,9 +259,13 @@ final class ShardFiles {
     /** The part of {@link #findDefect} whose time does not depend on the number of files. */
     @Nullable
     String findLogDefect(BackupManifest.ShardCut cut) {
-        if (!snapshots.containsKey(cut.snapshotIndex())) {
-            return "the snapshot at index=" + cut.snapshotIndex() + " is missing";
-        }
+        return snapshots.containsKey(cut.snapshotIndex())
+                ? findEntryDefect(cut)
+                : "the snapshot at index=" + cut.snapshotIndex() + " is missing";
+    }
+
+    @Nullable
+    String findEntryDefect(BackupManifest.ShardCut cut) {
         long missingOffset = findCoveredOffsets(cut.abandoned()).findMissing(cut.trimOffset());
         if (missingOffset < cut.endOffset()) {
             return "the file with the record at offset=" + missingOffset + " is missing";

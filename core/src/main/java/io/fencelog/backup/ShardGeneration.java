@@ -5,4 +5,8 @@ record ShardGeneration(int shard, long generation) {
     static ShardGeneration of(BackupFile file) {
         return new ShardGeneration((int) file.getShard(), file.getGeneration());
     }
+
+    String getRecordsPrefix() {
+        return BackupFile.Kind.RECORDS.getPrefix() + shard + "_" + generation + "_";
+    }
 }

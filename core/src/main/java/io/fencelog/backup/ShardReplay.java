@@ -30,7 +30,6 @@ final class ShardReplay {
     private final FileHeader header;
     private final ReplayTarget target;
     private final ShardState state;
-    private final long baseKeyCount;
     private long appliedIndex;
 
     /** The last index that {@link #target} has received. Files may overlap. */
@@ -45,10 +44,9 @@ final class ShardReplay {
         files = backup.getShardFiles(shard);
         header = FileHeader.of(metadata.clusterId());
         appliedIndex = backup.getCut(shard).snapshotIndex();
-        baseKeyCount = backup.getCut(shard).keyCount();
         machine.initialize(shard, metadata.shardCount());
         state = loadSnapshot(files.getSnapshot(appliedIndex), machine);
-        importKeys(state.getKeys().getCount());
+        importKeys(backup.getCut(shard), state.getKeys().getCount());
     }
 
     /** Returns the state at {@code cut}. A later call may continue to a later cut that has the same snapshot. */
@@ -97,10 +95,10 @@ final class ShardReplay {
     }
 
     /** Imports the keys of the snapshot. The replay adds the later ones. */
-    private void importKeys(long keyCount) throws IOException {
+    private void importKeys(BackupManifest.ShardCut cut, long keyCount) throws IOException {
         target.expectKeys(keyCount);
         long ordinal = 0;
-        for (BackupFile file : files.selectKeyFiles(baseKeyCount)) {
+        for (BackupFile file : files.selectKeyFiles(cut)) {
             if (ordinal >= keyCount || file.getStart() != ordinal) {
                 break;
             }

@@ -27,14 +27,6 @@ final class SnapshotCopier {
         this.minIndex = minIndex;
     }
 
-    /** Copies the keys of the directory's latest snapshot, after which backups can replay from it. */
-    static CompletableFuture<Void> completeBase(BackupContext context, ShardFiles files) {
-        long snapshotIndex = files.snapshots.lastKey();
-        KeyCopier keys = new KeyCopier(context, files);
-        return keys.copyKeys(snapshotIndex)
-                .thenRun(() -> files.offerBase(new ShardFiles.Base(snapshotIndex, keys.getKeyCount())));
-    }
-
     /** Copies the leader's snapshot, unless the directory has one that is as recent. */
     CompletableFuture<Void> copySnapshot() {
         return context.repeatStep(() -> transfer == null ? fetchFirstChunk() : fetchNextChunk(transfer));

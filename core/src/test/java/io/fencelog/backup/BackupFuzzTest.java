@@ -40,7 +40,7 @@ class BackupFuzzTest {
                         1,
                         2,
                         metadata,
-                        List.of(new BackupManifest.ShardCut(0, 9, 0, 5, 3, 2, 4, 5, AbandonedRecords.NONE)),
+                        List.of(new BackupManifest.ShardCut(0, 9, 0, 5, 3, 2, 4, 5, AbandonedRecords.NONE, 0)),
                         true,
                         List.of(0L),
                         List.of())

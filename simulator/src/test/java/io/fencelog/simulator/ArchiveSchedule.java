@@ -164,8 +164,9 @@ final class ArchiveSchedule {
         followers.forEach(follower -> follower.machine.kill());
         operator.kill();
         checker.checkArchive();
-        BackupDirectory directory = checker.openDirectory();
-        Backup backup = directory.readBackup(context.drawElement(directory.getBackupNumbers()));
+        Backup backup = BackupDirectory.readForRestore(
+                checker.bucket.connect(MemoryBucket.Faults.NONE),
+                context.drawElement(checker.openDirectory().getBackupNumbers()));
         new RestoredCluster(simulation, backup, 1, 1).checkRestore();
     }
 

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** A bucket with the guarantees of S3 and no others: no locks, and requests that take effect although they fail. */
 final class MemoryBucket {
     /** A small page lets other requests run within a listing. */
-    private static final int PAGE_SIZE = 16;
+    static final int PAGE_SIZE = 16;
 
     private static final int LATE_MILLIS = 700;
 
