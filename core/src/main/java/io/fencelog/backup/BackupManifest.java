@@ -206,9 +206,10 @@ public record BackupManifest(
 
     /** Returns the frames that follow the {@link BackupLineage}: none, or one with an int64 for each shard. */
     List<byte[]> encodeKeyChains() {
-        ByteBuffer output = LittleEndian.wrap(new byte[cuts.size() * Long.BYTES]);
+        byte[] frame = new byte[cuts.size() * Long.BYTES];
+        ByteBuffer output = LittleEndian.wrap(frame);
         cuts.forEach(cut -> output.putLong(cut.keyChainId()));
-        return cuts.stream().allMatch(cut -> cut.keyChainId() == 0) ? List.of() : List.of(output.array());
+        return cuts.stream().allMatch(cut -> cut.keyChainId() == 0) ? List.of() : List.of(frame);
     }
 
     /** Reverses {@link #encodeKeyChains}. */

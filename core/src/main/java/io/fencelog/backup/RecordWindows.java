@@ -71,7 +71,7 @@ final class RecordWindows {
     /** Assumes that all entries have equally many records. */
     private static long estimateBlockSize(BackupManifest.ShardCut cut) {
         double retainedShare = 1 - (double) cut.trimOffset() / Math.max(1, cut.endOffset());
-        double entryCount = Math.max(cut.index() - cut.snapshotIndex(), retainedShare * cut.index());
+        double entryCount = Math.max((double) (cut.index() - cut.snapshotIndex()), retainedShare * cut.index());
         long blockSize = 1;
         while (blockSize < entryCount && blockSize <= cut.index()) {
             blockSize *= 10;

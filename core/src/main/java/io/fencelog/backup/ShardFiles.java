@@ -161,12 +161,10 @@ final class ShardFiles {
     synchronized void forgetFilesBefore(BackupManifest.ShardCut cut) {
         snapshots.headMap(cut.snapshotIndex()).clear();
         keyChains.headMap(cut.keyChainId()).clear();
-        for (BackupFile file : records.values()) {
-            if (file.kind() == BackupFile.Kind.TAIL || !isExpendable(file, cut)) {
-                break;
-            }
-            records.remove(file.getStart());
-        }
+        records.values().stream()
+                .takeWhile(file -> file.kind() != BackupFile.Kind.TAIL && isExpendable(file, cut))
+                .toList()
+                .forEach(file -> records.remove(file.getStart()));
     }
 
     /** Returns whether {@code cut} needs nothing of {@code file}, which is not the last: the next backup continues after that. */

@@ -23,8 +23,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class MetadataMachine implements StateMachine {
     private final NavigableMap<Long, byte[]> appliedChanges = new TreeMap<>();
 
     /** Invariant: never reused, so that a removed node's old disk cannot pass for a member. */
-    private final SortedSet<Integer> retiredNodeIds = new TreeSet<>();
+    private final NavigableSet<Integer> retiredNodeIds = new TreeSet<>();
 
     private @Nullable ClusterMetadata metadata;
     private byte[] encodedMetadata = new byte[0];
