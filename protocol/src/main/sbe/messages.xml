@@ -173,6 +173,9 @@
   <sbe:message name="Append" id="100">
     <data name="batch" id="1" type="bytes" description="A RecordBatch"/>
   </sbe:message>
+  <sbe:message name="KeyedAppends" id="170" description="Followed by that many Append messages">
+    <field name="appendCount" id="1" type="int32"/>
+  </sbe:message>
   <sbe:message name="Query" id="101">
     <data name="query" id="1" type="bytes"/>
   </sbe:message>
@@ -191,6 +194,12 @@
     <field name="maxBytes" id="3" type="int32"/>
     <field name="waitMillis" id="4" type="int32"/>
     <field name="generation" id="21" type="readerGeneration"/>
+  </sbe:message>
+  <sbe:message name="ReadRecords" id="188">
+    <field name="chainId" id="1" type="int64"/>
+    <field name="maxRecords" id="2" type="int32"/>
+    <field name="maxPayloadBytes" id="3" type="int32"/>
+    <data name="offsets" id="4" type="bytes"/>
   </sbe:message>
   <sbe:message name="GrantEpoch" id="104">
     <field name="expectedEpoch" id="1" type="int64"/>
@@ -266,6 +275,9 @@
     <data name="recordKey" id="5" type="bytes"/>
     <data name="idempotencyKey" id="6" type="text"/>
   </sbe:message>
+  <sbe:message name="KeyTime" id="197" description="Followed by a Resolve or a LookUpKey that has a key">
+    <field name="createdAtMillis" id="1" type="int64"/>
+  </sbe:message>
   <sbe:message name="Replay" id="162" description="Followed by one request"/>
   <sbe:message name="Relay" id="137" description="Followed by one request">
     <field name="relayCount" id="1" type="int32"/>
@@ -284,6 +296,9 @@
   <sbe:message name="Applied" id="200">
     <field name="firstOffset" id="1" type="int64"/>
     <data name="results" id="2" type="bytes"/>
+  </sbe:message>
+  <sbe:message name="Parts" id="270" description="Followed by that many other replies">
+    <field name="replyCount" id="1" type="int32"/>
   </sbe:message>
   <sbe:message name="Value" id="201">
     <data name="bytes" id="1" type="bytes"/>

@@ -3,7 +3,6 @@ package io.fencelog.cli;
 import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogTransport;
-import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.CreditDecision;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
@@ -11,7 +10,6 @@ import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
-import io.fencelog.ledger.client.LedgerClient;
 import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
 import java.time.Duration;
@@ -31,7 +29,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "ledger",
         description = "Moves money and reads balances. Amounts are positive integers in minor units.",
-        subcommands = LedgerReplayCommand.class)
+        subcommands = {LedgerStatementCommand.class, LedgerTailCommand.class, LedgerReplayCommand.class})
 final class LedgerCommand {
     private static final String LEGS_LABEL = "CREDIT_ACCOUNT AMOUNT...";
     private static final String LEGS_DESCRIPTION =
@@ -41,24 +39,18 @@ final class LedgerCommand {
             name = "deposit",
             description = "Adds money to an account.",
             footer = "Example: fencelog ledger deposit 1001 5000")
-    int deposit(
-            @Mixin PostingOptions posting,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
-            throws IOException {
-        return posting.post(currency -> new LedgerOperation.Deposit(account, amount, currency));
+    int deposit(@Mixin PostingOptions posting, @Mixin AmountParameters parameters) throws IOException {
+        return posting.post(
+                currency -> new LedgerOperation.Deposit(parameters.account.getNumber(), parameters.amount, currency));
     }
 
     @Command(
             name = "withdraw",
             description = "Takes money out of the ledger. A refused withdrawal exits with 1.",
             footer = "Example: fencelog ledger withdraw 1001 2000 --currency EUR")
-    int withdraw(
-            @Mixin PostingOptions posting,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
-            throws IOException {
-        return posting.post(currency -> new LedgerOperation.Withdrawal(account, amount, currency));
+    int withdraw(@Mixin PostingOptions posting, @Mixin AmountParameters parameters) throws IOException {
+        return posting.post(currency ->
+                new LedgerOperation.Withdrawal(parameters.account.getNumber(), parameters.amount, currency));
     }
 
     @Command(
@@ -97,14 +89,13 @@ final class LedgerCommand {
                             paramLabel = "DURATION",
                             description = "The timeout of the hold.")
                     Duration timeout,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account,
-            @Parameters(paramLabel = "AMOUNT", description = "A positive integer, in minor units.") Long amount)
+            @Mixin AmountParameters parameters)
             throws IOException {
         if (!posting.clientId.hasIdempotencyKey()) {
             throw new UsageException("a hold needs --idempotency-key, which names it");
         }
-        return posting.post(currency ->
-                new LedgerOperation.Hold(account, amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
+        return posting.post(currency -> new LedgerOperation.Hold(
+                parameters.account.getNumber(), parameters.amount, TimeUnit.MILLISECONDS.convert(timeout), currency));
     }
 
     @Command(
@@ -165,28 +156,19 @@ final class LedgerCommand {
     }
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
-    void printBalance(
-            @Mixin ClusterOptions cluster,
-            @Mixin CurrencyOption currency,
-            @Mixin Output output,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
-            throws IOException {
-        long balance = readAccount(cluster, account, currency.getName()).balance();
-        output.printResult(Map.of("account", account, "balance", balance), Long.toString(balance));
+    void printBalance(@Mixin AccountOptions options) throws IOException {
+        long balance = options.readAccount().balance();
+        options.output.printResult(
+                Map.of("account", options.account.getNumber(), "balance", balance), Long.toString(balance));
     }
 
     @Command(
             name = "account",
             description = "Reads an account's balance, held and available amounts, and settings linearizably.")
-    void printAccount(
-            @Mixin ClusterOptions cluster,
-            @Mixin CurrencyOption currency,
-            @Mixin Output output,
-            @Parameters(paramLabel = "ACCOUNT", description = "An account number.") Long account)
-            throws IOException {
+    void printAccount(@Mixin AccountOptions options) throws IOException {
         ObjectNode json =
-                AccountJson.create(account, currency.getName(), readAccount(cluster, account, currency.getName()));
-        output.printResult(
+                AccountJson.create(options.account.getNumber(), options.currency.getName(), options.readAccount());
+        options.output.printResult(
                 json,
                 json.propertyStream()
                         .map(field -> field.getKey() + "=" + field.getValue().asString())
@@ -291,14 +273,6 @@ final class LedgerCommand {
         try (FencelogTransport transport = cluster.connectTransport()) {
             int pairCount = confirmed ? LedgerAudit.acceptLosses(transport).join() : 0;
             output.printResult(Map.of("pairCount", pairCount), "Accepted the losses of " + pairCount + " shard pairs.");
-        }
-    }
-
-    private static AccountState readAccount(ClusterOptions cluster, long account, @Nullable String currency)
-            throws IOException {
-        UsageException.checkMinimum("account", account, 0);
-        try (FencelogTransport transport = cluster.connectTransport()) {
-            return LedgerClient.getAccount(transport, account, currency).join();
         }
     }
 

@@ -46,6 +46,16 @@ public final class AppliedRecordCursor {
         return commands.getTimestampMillis();
     }
 
+    /** See {@link KeyedBatch#getCreatedAtMillis}. The current record must have an idempotency key. */
+    public long getCreatedAtMillis() {
+        return KeyedBatch.getCreatedAtMillis(batch, commands.getBodyIndex() + commands.getBodyLength());
+    }
+
+    /** Returns the index after the current result, or after the entry's last one once {@link #next} has returned false. */
+    int getResultEndIndex() {
+        return resultEndIndex;
+    }
+
     public byte[] copyResult() {
         return Results.copyResult(applied.results(), resultIndex);
     }

@@ -83,7 +83,7 @@ public final class ServerProcess {
         Runtime runtime = Runtime.getRuntime();
         ServerOptions options = new ServerOptions(
                 runtime.maxMemory() / nodes.size(),
-                Math.max(1, runtime.availableProcessors() / nodes.size()),
+                Math.max(1, Math.round((float) runtime.availableProcessors() / nodes.size())),
                 ServerProcess::haltProcess,
                 reply -> true,
                 stores);
@@ -109,7 +109,7 @@ public final class ServerProcess {
     }
 
     private static ProcessorSet selectProcessors(String threadName) {
-        if (threadName.startsWith("loop-") || threadName.startsWith("http-call-")) {
+        if (threadName.startsWith("loop-") || threadName.startsWith("io-") || threadName.startsWith("http-call-")) {
             return ProcessorSet.LOOP;
         }
         if (threadName.startsWith("apply-")) {
