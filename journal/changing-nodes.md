@@ -30,6 +30,9 @@ There are two limits, because a returning node has no learner, and a learner cos
 - A leader adds learners to two of its shards at a time. Otherwise a growth from five to fifteen nodes sends each entry to about eight followers instead of four, for as long as the copy lasts.
 - A node continues the transfers of records and keys of four shards at a time. The first fetch of a transfer does not queue, which needs no timeout for a gap that no donor can fill. Snapshots do not queue: they make a replica useful to a majority, and a waiting one pins its donor's log.
 
+The first limit had a flaw that the first run under load showed. A replica that waited for its leader counted as unserved, so a node with most of its shards waiting became unready and gave up its leaders; in a shrink, all nodes did.
+Such a replica now recognizes from its probes that it is no member, counts for nothing, and probes once a second instead of ten times.
+
 Both order by the number of live voters. A central plan in the metadata was rejected: the data path would depend on that shard, and it would not cover a wiped node.
 
 The transfer limit was charged for the window that a fetch asked for, but a chunk has whole entries: 1 MiB records in 256 KiB windows exceeded it 3.6 times. The excess is now charged on arrival.

@@ -66,6 +66,10 @@ public final class PeerProbes {
         return true;
     }
 
+    void postponeRound(long delayMillis) {
+        nextProbeMillis = getElapsedMillis() + delayMillis;
+    }
+
     /** Passes {@code sender} a probe for each peer, which moves that peer to {@code term} before it answers. */
     public void sendProbes(Collection<Integer> peerIds, long term, BiConsumer<Integer, RaftMessage> sender) {
         RaftMessage probe = new RaftMessage.Probe(shard, term, nonceBase + getElapsedMillis());

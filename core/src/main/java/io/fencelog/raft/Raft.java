@@ -273,6 +273,11 @@ public final class Raft {
         return roles.getRole() instanceof Candidate;
     }
 
+    /** Returns whether this replica is empty, and its peers report a membership without it. Its leader moves other shards first. */
+    public boolean isAwaitingAdmission() {
+        return recovery.isAwaitingAdmission();
+    }
+
     public boolean isRecovering() {
         return !recovery.isFinished();
     }

@@ -41,6 +41,9 @@ final class Recovery {
 
     private static final long PROBE_REPEAT_MILLIS = 10;
 
+    /** Thousands of replicas may wait for minutes until their leaders add them. */
+    private static final long ADMISSION_PROBE_MILLIS = 1000;
+
     private final ShardContext context;
     private final RaftLog log;
     private final RoleTransitions roles;
@@ -52,6 +55,7 @@ final class Recovery {
     private long leaderContactMillis;
     private long leaderContactTerm;
     private boolean rejoined;
+    private boolean isAwaitingAdmission;
     private long nextRepeatMillis;
 
     /** When this replica, once loaded, first had the answers of a majority. */
@@ -83,6 +87,10 @@ final class Recovery {
 
     boolean isFinished() {
         return state == RecoveryState.RECOVERED;
+    }
+
+    boolean isAwaitingAdmission() {
+        return isAwaitingAdmission && log.getLastIndex() == 0;
     }
 
     boolean canVoteIn(long term) {
@@ -158,7 +166,13 @@ final class Recovery {
         for (RecoveryState next = findNextState(membership); next != state; next = findNextState(membership)) {
             enterState(next);
         }
+        isAwaitingAdmission = log.getLastIndex() == 0
+                && !membership.voters().isEmpty()
+                && !membership.getMembers().contains(context.getNodeId());
         if (!isFinished() && probes.tryStartRound()) {
+            if (isAwaitingAdmission) {
+                probes.postponeRound(ADMISSION_PROBE_MILLIS);
+            }
             sendProbes(membership);
             copier.probeDonor();
         }

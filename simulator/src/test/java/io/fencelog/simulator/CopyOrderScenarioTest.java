@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
+import io.fencelog.protocol.admin.MetadataChange;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.CopyQueue;
 import io.fencelog.storage.disk.MemoryDisk;
@@ -50,6 +52,28 @@ class CopyOrderScenarioTest extends Scenario {
         });
 
         assertThat(startedShards.subList(0, exposedShards.size())).containsExactlyInAnyOrderElementsOf(exposedShards);
+    }
+
+    @Test
+    void nodesStayReadyWhileMostOfTheirShardsWaitToMove() {
+        startCluster(Profile.createFixed(6 * SHARD_COUNT).withNodes(9, 3));
+        events.runFor(simulation.context.profile().tuning().warmUpMillis());
+        List<Integer> remainingIds = List.of(1, 2, 3);
+        // No move ends, so all but the first few wait.
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries entries
+                && cluster.getLog(entries.shard()).getMembership().learners().contains(packet.receiverId()));
+
+        simulation.operator.sendChange(
+                new MetadataChange.ChangeNodes(cluster.getMetadata().version(), List.of(), List.of(4, 5, 6, 7, 8, 9)));
+        events.runFor(5000);
+
+        assertThat(remainingIds).allSatisfy(nodeId -> {
+            assertThat(cluster.getNode(nodeId).getReplicas())
+                    .anyMatch(replica -> replica.getRaft().isAwaitingAdmission());
+            assertThat(getStatus(nodeId).health().isReliable())
+                    .as("node %d", nodeId)
+                    .isTrue();
+        });
     }
 
     @Test
