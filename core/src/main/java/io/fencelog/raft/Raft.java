@@ -273,7 +273,7 @@ public final class Raft {
         return roles.getRole() instanceof Candidate;
     }
 
-    /** Returns whether this replica is empty, and its peers report a membership without it. Its leader moves other shards first. */
+    /** Returns whether this replica is empty, and its peers report no membership with it. Its leader moves other shards first. */
     public boolean isAwaitingAdmission() {
         return recovery.isAwaitingAdmission();
     }

@@ -166,8 +166,11 @@ final class Recovery {
         for (RecoveryState next = findNextState(membership); next != state; next = findNextState(membership)) {
             enterState(next);
         }
+        // If the shard leaves all of its nodes, the placed peers are empty too, and only its leader's heartbeat shows that it serves.
         isAwaitingAdmission = log.getLastIndex() == 0
-                && !membership.voters().isEmpty()
+                && (!membership.voters().isEmpty()
+                        || (state == RecoveryState.REJOINING
+                                && !probes.getAnswers().isEmpty()))
                 && !membership.getMembers().contains(context.getNodeId());
         if (!isFinished() && probes.tryStartRound()) {
             if (isAwaitingAdmission) {

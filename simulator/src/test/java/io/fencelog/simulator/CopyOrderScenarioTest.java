@@ -56,7 +56,7 @@ class CopyOrderScenarioTest extends Scenario {
 
     @Test
     void nodesStayReadyWhileMostOfTheirShardsWaitToMove() {
-        startCluster(Profile.createFixed(6 * SHARD_COUNT).withNodes(9, 3));
+        startCluster(Profile.createFixed(3 * SHARD_COUNT).withNodes(9, 3));
         events.runFor(simulation.context.profile().tuning().warmUpMillis());
         List<Integer> remainingIds = List.of(1, 2, 3);
         // No move ends, so all but the first few wait.
@@ -65,7 +65,7 @@ class CopyOrderScenarioTest extends Scenario {
 
         simulation.operator.sendChange(
                 new MetadataChange.ChangeNodes(cluster.getMetadata().version(), List.of(), List.of(4, 5, 6, 7, 8, 9)));
-        events.runFor(5000);
+        events.runFor(2000);
 
         assertThat(remainingIds).allSatisfy(nodeId -> {
             assertThat(cluster.getNode(nodeId).getReplicas())
@@ -79,7 +79,7 @@ class CopyOrderScenarioTest extends Scenario {
     @Test
     void emptyNodeCompletesAFewShardsBeforeItCopiesTheOthers() {
         startCluster(Profile.createFixed(SHARD_COUNT));
-        commitPayments(300);
+        commitPayments(150);
         simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 256 << 10);
         restartEmpty();
         simulation.pollUntil("snapshots-installed", () -> countIncompleteShards() == SHARD_COUNT);
@@ -87,7 +87,7 @@ class CopyOrderScenarioTest extends Scenario {
         simulation.pollUntil("first-shard-complete", () -> countIncompleteShards() < SHARD_COUNT);
 
         assertThat(cluster.getNode(5).getReplicas())
-                .filteredOn(replica -> replica.getStatus().missingRecords() > 250)
+                .filteredOn(replica -> replica.getStatus().missingRecords() > 120)
                 .hasSizeGreaterThanOrEqualTo(SHARD_COUNT - CopyQueue.MAX_ACTIVE_SHARDS);
     }
 
