@@ -57,7 +57,7 @@ final class ApplyCost {
         final ShardState leader;
         final ShardState follower;
         final RecordReader reader;
-        final List<Command> commands = new ArrayList<>(List.of(new Command.RaiseVersion(ReplicatedFormat.V2, 1)));
+        final List<Command> commands = new ArrayList<>(List.of(new Command.RaiseVersion(ReplicatedFormat.CURRENT, 2)));
         final MessageCommands messages = new MessageCommands();
         final long[] sequences = new long[sessions.size()];
         long lastIndex;
@@ -85,7 +85,7 @@ final class ApplyCost {
             if (acknowledging && position.getCount() > 0) {
                 source.messages.addAcknowledgements(List.of(new MessageReceipt(
                         source.index, index, 0, 0, position.getCount(), position.getHash(),
-                        MessageReceipt.Kind.PROGRESS, false)));
+                        MessageReceipt.Kind.PROGRESS, false, 0)));
             }
         }
 

@@ -3,8 +3,8 @@ package io.fencelog.protocol;
 import io.fencelog.api.Limits;
 import io.fencelog.api.RequestId;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Comparator;
 import java.util.regex.Pattern;
 
@@ -80,18 +80,26 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
     /** Reverses {@link #toRequestId}. Throws {@link IllegalArgumentException} if no key can have this session. */
     public static KeyId of(SessionId session, long sequence) {
         checkSession(session);
-        String clientId = session.clientId();
-        return decode(clientId.getBytes(StandardCharsets.US_ASCII), 0, clientId.length(), session.epoch(), sequence);
+        byte[] clientId = session.clientId().getBytes(StandardCharsets.US_ASCII);
+        return new KeyId(parseTimeMillis(clientId, 0, clientId.length), session.epoch() - FIRST_EPOCH, sequence - 1);
     }
 
     /** Returns the ID in the header of a batch that has passed {@link KeyedBatch#checkIdentity}. */
     public static KeyId of(RecordBatch batch) {
-        return decode(
-                batch.getArray(),
-                batch.getClientIdIndex(),
-                batch.getClientIdLength(),
-                batch.getEpoch(),
-                batch.getFirstSequence());
+        return new KeyId(getTimeMillis(batch), getHighBits(batch), getLowBits(batch));
+    }
+
+    /** This and the next two methods return the components of {@link #of(RecordBatch)} without allocation. */
+    public static long getTimeMillis(RecordBatch batch) {
+        return parseTimeMillis(batch.getArray(), batch.getClientIdIndex(), batch.getClientIdLength());
+    }
+
+    public static long getHighBits(RecordBatch batch) {
+        return batch.getEpoch() - FIRST_EPOCH;
+    }
+
+    public static long getLowBits(RecordBatch batch) {
+        return batch.getFirstSequence() - 1;
     }
 
     /** Returns this thread's SHA-256 instance. The caller must finish its digest before any other use. */
@@ -144,18 +152,19 @@ public record KeyId(long timeMillis, long highBits, long lowBits) implements Com
         }
     }
 
-    private static KeyId decode(byte[] array, int clientIdIndex, int clientIdLength, long epoch, long sequence) {
+    private static long parseTimeMillis(byte[] array, int clientIdIndex, int clientIdLength) {
         long timeMillis = 0;
         for (int index = TIME_PREFIX.length(); index < clientIdLength; index++) {
             timeMillis = 10 * timeMillis + (array[clientIdIndex + index] - '0');
         }
-        return new KeyId(timeMillis, epoch - FIRST_EPOCH, sequence - 1);
+        return timeMillis;
     }
 
+    /** A native provider may have precedence for TLS. For such short inputs, its JNI calls cost more than the JDK's intrinsic. */
     private static MessageDigest createDigest() {
         try {
-            return MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException e) {
+            return MessageDigest.getInstance("SHA-256", "SUN");
+        } catch (GeneralSecurityException e) {
             throw new IllegalStateException("the JVM lacks algorithm=SHA-256", e);
         }
     }

@@ -35,6 +35,7 @@ final class CommittedLog {
 
     private final RecordHistory history;
     private final FenceModel fences;
+    private final KeyExpiryModel keyExpiries;
     private final List<LogEntry> entries = new ArrayList<>();
     private final LongArrayList stateHashes = new LongArrayList();
     private final LongArrayList endOffsets = new LongArrayList();
@@ -61,6 +62,7 @@ final class CommittedLog {
         state = new ShardState(shard, shardCount, machine);
         history = new RecordHistory(shard, new LedgerModel(shard, shardCount), coverage);
         fences = new FenceModel(coverage);
+        keyExpiries = new KeyExpiryModel(history);
         recordState();
     }
 
@@ -86,6 +88,10 @@ final class CommittedLog {
 
     long getEndOffset(long index) {
         return endOffsets.getLong((int) index);
+    }
+
+    KeyExpiryModel getKeyExpiries() {
+        return keyExpiries;
     }
 
     long getKeyCount(long index) {
@@ -214,6 +220,7 @@ final class CommittedLog {
     private void applyEntry(LogEntry entry) {
         entries.add(entry);
         boolean hadMessages = state.hasMessages();
+        int formatVersion = state.getFormatVersion();
         int machineVersion = state.getMachineVersion();
         AppliedEntry applied = state.apply(entry, null);
         if (state.hasMessages() && !hadMessages) {
@@ -222,6 +229,7 @@ final class CommittedLog {
         }
         history.addEntry(applied, machineVersion);
         fences.addEntry(applied);
+        keyExpiries.addEntry(applied, formatVersion);
         recordState();
         if (state.getFormatVersion() == ReplicatedFormat.V1) {
             Release.checkV1Entry(shard, entry);

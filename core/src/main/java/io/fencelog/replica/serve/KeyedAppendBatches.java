@@ -5,6 +5,7 @@ import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
@@ -34,6 +35,7 @@ public final class KeyedAppendBatches {
     private final KeyRequests keys;
     private final AbsentKeyPolicy losses;
     private final BiConsumer<Command.Append, Consumer<Reply>> singleAppender;
+    private final RecordBatch cursor = new RecordBatch();
     private int prerequisiteCount;
     private final ObjIntConsumer<IdempotencyKey> prerequisiteCounter = this::countPrerequisite;
 
@@ -71,6 +73,11 @@ public final class KeyedAppendBatches {
     private boolean hasNoPrerequisite(Command.Append append) {
         prerequisiteCount = 0;
         return state.findPrerequisiteKeys(append.batch(), prerequisiteCounter) == null && prerequisiteCount == 0;
+    }
+
+    private RecordBatch moveToRecord(Command.Append append) {
+        cursor.wrap(append.batch(), 0).next();
+        return cursor;
     }
 
     private void countPrerequisite(IdempotencyKey key, int recordIndex) {
@@ -120,6 +127,7 @@ public final class KeyedAppendBatches {
                     singleAppender.accept(append, createCallback(index));
                 }
             }
+            replica.getKeyIndex().prefetchKeys(reservedIds);
             for (int index = 0; index < ids.length; index++) {
                 KeyId id = reservedIds[index];
                 if (id != null) {
@@ -171,7 +179,9 @@ public final class KeyedAppendBatches {
 
         private boolean isAcceptable(KeyId id, Command.Append append) {
             return keys.findSenderFence(append) == null
-                    && !id.isExpired(state.getKeys().getHorizonMillis())
+                    && keys.findTimeRefusal(
+                                    id, KeyedBatch.getCreatedAtMillis(moveToRecord(append), append.batch().length))
+                            == null
                     && state.findKeyedRefusal(append.batch(), false) == null;
         }
 
