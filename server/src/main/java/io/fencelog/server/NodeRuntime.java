@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.call.Archive;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.membership.NodeObservation;
@@ -244,7 +245,8 @@ final class NodeRuntime implements NodeService {
         int replicaCount = driver.getNode().getReplicas().size();
         loop.scheduleGuarded(
                 this::publishStatus,
-                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount)));
+                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
+                        * (long) ReplicaSet.computeSweepFactor(replicaCount));
         sockets.startAccepting();
     }
 

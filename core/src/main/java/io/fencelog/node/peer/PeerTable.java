@@ -135,6 +135,11 @@ public final class PeerTable implements Peers {
         return selectMajorityValue(RoundTripMeter::getMinMillis);
     }
 
+    /** As {@link #getMinRoundTripMillis}, over about a minute. */
+    public double getBaseRoundTripMillis() {
+        return selectMajorityValue(RoundTripMeter::getBaseMillis);
+    }
+
     private double selectMajorityValue(ToDoubleFunction<RoundTripMeter> getter) {
         double[] values = monitoredPeers.stream()
                 .filter(this::isAlive)
@@ -182,8 +187,17 @@ public final class PeerTable implements Peers {
         return heartbeat == null ? LoadReport.IDLE : heartbeat.load();
     }
 
+    /**
+     * As {@link #isAlive(int)}, but traffic does not shorten the timeout. A leader that needs a stalled peer for its majority gains nothing by
+     * giving up its shards early, because every other leader would need that peer too.
+     */
+    public boolean isInContact(int nodeId) {
+        Peer peer = getPeer(nodeId);
+        return isAlive(peer) || (peer.connected && getSilenceMillis(nodeId) <= tuning.failureTimeoutMillis());
+    }
+
     public boolean isMajorityAlive(Membership membership, int localNodeId) {
-        return membership.isQuorum(voterId -> voterId == localNodeId || isAlive(voterId));
+        return membership.isQuorum(voterId -> voterId == localNodeId || isInContact(voterId));
     }
 
     @Override
