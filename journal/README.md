@@ -80,6 +80,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backup and restore](backup.md)
 - [Verifying that a backup restores, and is whole](backup-verification.md)
 - [A continuous archive in an object store](continuous-archive.md)
+- [An archive that has run for years](old-archives.md)
 - [Reading trimmed records from the archive](archived-reads.md)
 - [Replaying a file of payments](replaying-a-file.md)
 - [Generations](generations.md)
@@ -93,6 +94,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Threads, scheduling and overload
 
 - [A machine runs several nodes](machines.md)
+- [Adding and removing nodes under load](changing-nodes.md)
 - [One event loop per node](one-event-loop.md)
 - [The parts of a replica hold `ReplicaCore`](replica-packages.md)
 - [Sockets on the event loop](server-event-loop.md)

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -186,7 +187,7 @@ class PlacementTest {
     }
 
     private static ClusterMetadata applyChange(ClusterMetadata metadata, MetadataChange change) {
-        return new MetadataEditor(metadata, Set.of()).applyChange(change);
+        return Placement.previewChange(metadata, change);
     }
 
     private static long countMoves(ClusterMetadata before, ClusterMetadata after) {
