@@ -166,7 +166,8 @@ final class Recovery {
         for (RecoveryState next = findNextState(membership); next != state; next = findNextState(membership)) {
             enterState(next);
         }
-        // If the shard leaves all of its nodes, the placed peers are empty too, and only its leader's heartbeat shows that it serves.
+        // If the shard leaves all of its nodes, the placed peers are empty too, and only its leader's heartbeat shows
+        // that it serves.
         isAwaitingAdmission = log.getLastIndex() == 0
                 && (!membership.voters().isEmpty()
                         || (state == RecoveryState.REJOINING

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.ChunkRequest.FetchHistory;
+import io.fencelog.protocol.Membership;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
@@ -12,8 +14,10 @@ import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.CopyQueue;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +56,36 @@ class CopyOrderScenarioTest extends Scenario {
         });
 
         assertThat(startedShards.subList(0, exposedShards.size())).containsExactlyInAnyOrderElementsOf(exposedShards);
+    }
+
+    @Test
+    void noVotersDependOnOneZoneWhileAllNodesAreReplaced() {
+        startCluster(Profile.createFixed(4).withZones(3));
+        List<NodeInfo> addedNodes = new ArrayList<>();
+        // Nodes 1 to 5 are in the zones 1, 2, 3, 1 and 2, and these in 3, 1, 2, 3 and 1.
+        for (int index = 0; index < ALL_NODE_IDS.size(); index++) {
+            SimulatedNode node = cluster.addNode();
+            node.start();
+            addedNodes.add(SimulatedCluster.createNodeInfo(
+                    node.id, simulation.context.profile().getZone(node.id)));
+        }
+
+        simulation.operator.sendChange(
+                new MetadataChange.ChangeNodes(cluster.getMetadata().version(), addedNodes, ALL_NODE_IDS));
+
+        simulation.waitUntil("voters-replaced", () -> {
+            List<Membership> memberships = listShards(4).stream()
+                    .map(shard -> cluster.getLog(shard).getMembership())
+                    .toList();
+            for (String zone : List.of("zone-1", "zone-2", "zone-3")) {
+                IntPredicate survives =
+                        nodeId -> !simulation.context.profile().getZone(nodeId).equals(zone);
+                if (!memberships.stream().allMatch(membership -> membership.isQuorum(survives))) {
+                    throw new Violation("quorum-survives-zone", zone + " is needed by one of " + memberships);
+                }
+            }
+            return memberships.stream().allMatch(membership -> Collections.disjoint(membership.voters(), ALL_NODE_IDS));
+        });
     }
 
     @Test
