@@ -1,7 +1,6 @@
 package io.fencelog.replica.state;
 
 import io.fencelog.protocol.AppliedEntry;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.BinarySearch;
@@ -27,6 +26,9 @@ final class ResultCache {
     /** Smaller results of {@link #lastUsed} are part of a replica's fixed overhead. */
     private static final int MIN_COUNTED_COPY_BYTES = 16 << 10;
 
+    private static final int ROW_BUFFER_BYTES = 16 << 10;
+    private static final ThreadLocal<byte[]> ROW_BUFFER = ThreadLocal.withInitial(() -> new byte[ROW_BUFFER_BYTES]);
+
     private final EntryList rows = new EntryList();
     private final LongFunction<LogEntry> log;
 
@@ -40,14 +42,15 @@ final class ResultCache {
     }
 
     void add(AppliedEntry entry) {
-        byte[] row = new byte[HEADER_BYTES + entry.results().length];
+        int rowBytes = HEADER_BYTES + entry.results().length;
+        byte[] row = rowBytes <= ROW_BUFFER_BYTES ? ROW_BUFFER.get() : new byte[rowBytes];
         LittleEndian.putLong(row, 0, entry.entry().index());
         LittleEndian.putLong(row, FIRST_OFFSET_FIELD, entry.firstOffset());
         LittleEndian.putInt(row, RECORD_COUNT_FIELD, entry.recordCount());
         System.arraycopy(entry.results(), 0, row, HEADER_BYTES, entry.results().length);
         lastUsed = entry;
         lastUsedPosition = getEndPosition();
-        rows.append(new EntrySlice(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row, 0, row.length));
+        rows.append(new LogEntry(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row, 0, rowBytes));
     }
 
     void evictThrough(long logIndex) {
@@ -61,7 +64,7 @@ final class ResultCache {
 
     AppliedEntry getEntry(long position) {
         if (lastUsed == null || lastUsedPosition != position) {
-            EntrySlice row = rows.getSlice(position);
+            LogEntry row = rows.getSlice(position);
             lastUsed = new AppliedEntry(
                     log.apply(getLongField(position, LOG_INDEX_FIELD)),
                     getFirstOffset(position),
@@ -110,7 +113,7 @@ final class ResultCache {
     }
 
     private long getLongField(long position, int field) {
-        EntrySlice row = rows.getSlice(position);
+        LogEntry row = rows.getSlice(position);
         return LittleEndian.getLong(row.array(), row.offset() + field);
     }
 }
