@@ -271,6 +271,11 @@ public final class Raft {
         return roles.getRole() instanceof Candidate;
     }
 
+    /** Returns whether this replica is empty, and its peers report no membership with it. Its leader moves other shards first. */
+    public boolean isAwaitingAdmission() {
+        return recovery.isAwaitingAdmission();
+    }
+
     public boolean isRecovering() {
         return !recovery.isFinished();
     }

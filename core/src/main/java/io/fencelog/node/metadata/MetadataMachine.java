@@ -23,8 +23,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,7 @@ public final class MetadataMachine implements StateMachine {
     private final NavigableMap<Long, byte[]> appliedChanges = new TreeMap<>();
 
     /** Invariant: never reused, so that a removed node's old disk cannot pass for a member. */
-    private final SortedSet<Integer> retiredNodeIds = new TreeSet<>();
+    private final NavigableSet<Integer> retiredNodeIds = new TreeSet<>();
 
     private @Nullable ClusterMetadata metadata;
     private byte[] encodedMetadata = new byte[0];
@@ -156,7 +156,7 @@ public final class MetadataMachine implements StateMachine {
             }
             ClusterMetadata changed = metadata == null
                     ? getFoundingMetadata(change)
-                    : new MetadataEditor(metadata, retiredNodeIds).applyChange(change);
+                    : new MetadataEditor(metadata, retiredNodeIds::contains).applyChange(change);
             setMetadata(changed);
             recordChange(change, encodedChange);
             return new MetadataResult(Status.APPLIED, changed.version(), "");
@@ -181,12 +181,12 @@ public final class MetadataMachine implements StateMachine {
         } else if (change instanceof MetadataChange.StartGeneration start
                 && metadata != null
                 && start.generation() > metadata.getLostGeneration(start.shard())) {
-            setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(start));
+            setMetadata(new MetadataEditor(metadata, retiredNodeIds::contains).applyChange(start));
         } else if (change instanceof MetadataChange.OpenShard open
                 && metadata != null
                 && metadata.isClosed(open.shard())
                 && open.generation() >= metadata.getLostGeneration(open.shard())) {
-            setMetadata(new MetadataEditor(metadata, retiredNodeIds).applyChange(open));
+            setMetadata(new MetadataEditor(metadata, retiredNodeIds::contains).applyChange(open));
         }
         return metadata == null ? 0 : metadata.version();
     }
