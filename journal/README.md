@@ -25,6 +25,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Confirmation with fewer hops and rows](cheap-confirmation.md)
 - [Followers learn of a commit from each other](delegated-commit.md)
 - [Fewer, larger entries on a busy shard](paced-entries.md)
+- [The copies of an entry](entry-copies.md)
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
