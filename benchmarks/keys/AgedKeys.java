@@ -127,7 +127,7 @@ public final class AgedKeys {
         return state.apply(entry, null);
     }
 
-    /** Writes the runs that merges would have left: up to three of each size, and each size a quarter of the previous one. */
+    /** Writes the runs that merges would have left: up to six of each size, and each size a seventh of the previous one. */
     private void importRuns(int shard, ShardStore store, long keyCount) throws InterruptedException {
         SplittableRandom random = new SplittableRandom(shard);
         long flushKeyCount = random.nextInt(6000, 16_000);
@@ -135,8 +135,8 @@ public final class AgedKeys {
         for (long fromOrdinal = 0; fromOrdinal < keyCount; ) {
             long limit = Math.min(keyCount - fromOrdinal, isOrdered ? MAX_ORDERED_RUN_KEY_COUNT : Long.MAX_VALUE);
             long runKeyCount = Math.min(flushKeyCount, limit);
-            while (4 * runKeyCount <= limit) {
-                runKeyCount *= 4;
+            while (7 * runKeyCount <= limit) {
+                runKeyCount *= 7;
             }
             importRun(shard, store, fromOrdinal, fromOrdinal + runKeyCount, random);
             fromOrdinal += runKeyCount;

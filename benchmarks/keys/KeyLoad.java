@@ -16,13 +16,15 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Stores idempotency keys in a ledger cluster, as deposits that bench accepts as its own, and times repetitions of a sample.
+ * Stores idempotency keys in a ledger cluster, as deposits that bench accepts as its own, and times repetitions of a sample, or new keys.
  *
  * <pre>
  * KeyLoad SERVERS SAMPLE_FILE store COUNT random|ordered
  * KeyLoad SERVERS SAMPLE_FILE repeat
+ * KeyLoad SERVERS SAMPLE_FILE time COUNT random|ordered RATE
  * </pre>
  */
 public final class KeyLoad {
@@ -34,11 +36,16 @@ public final class KeyLoad {
     public static void main(String[] arguments) throws IOException {
         Path sampleFile = Path.of(arguments[1]);
         if (arguments[2].equals("repeat")) {
-            repeatKeys(arguments[0], Files.readAllLines(sampleFile));
+            timeKeys(arguments[0], Files.readAllLines(sampleFile), REPETITION_INTERVAL_NANOS, true);
             return;
         }
         long count = Long.parseLong(arguments[3]);
         KeyMode mode = KeyMode.valueOf(arguments[4].toUpperCase(Locale.ROOT));
+        if (arguments[2].equals("time")) {
+            List<String> keys = Stream.generate(() -> mode.createKey(BenchOptions.DEFAULT_CLIENT_ID_PREFIX)).limit(count).toList();
+            timeKeys(arguments[0], keys, 1_000_000_000 / Long.parseLong(arguments[5]), false);
+            return;
+        }
         Queue<String> sample = new ConcurrentLinkedQueue<>();
         long startNanos = System.nanoTime();
         IntStream.range(0, TRANSPORT_COUNT)
@@ -64,18 +71,18 @@ public final class KeyLoad {
     }
 
     /** Open loop. The first fifth is a warm-up. */
-    private static void repeatKeys(String servers, List<String> keys) {
+    private static void timeKeys(String servers, List<String> keys, long intervalNanos, boolean areStored) {
         long[] latencyNanos = new long[keys.size()];
         CompletableFuture<?>[] calls = new CompletableFuture<?>[keys.size()];
         try (FencelogTransport transport = connect(servers)) {
             long startNanos = System.nanoTime();
             IntStream.range(0, keys.size()).forEach(index -> {
-                long intendedNanos = startNanos + index * REPETITION_INTERVAL_NANOS;
+                long intendedNanos = startNanos + index * intervalNanos;
                 LockSupport.parkNanos(intendedNanos - System.nanoTime());
                 String key = keys.get(keys.size() - 1 - index);
                 calls[index] = commitDeposit(transport, key).thenAccept(verdict -> {
                     latencyNanos[index] = System.nanoTime() - intendedNanos;
-                    if (!verdict.duplicate()) {
+                    if (areStored && !verdict.duplicate()) {
                         throw new IllegalStateException("idempotencyKey=" + key + " was applied twice");
                     }
                 });
@@ -87,8 +94,12 @@ public final class KeyLoad {
                 .sorted()
                 .toArray();
         System.out.printf(
-                "repetitions of %d old keys: p50=%.2f p99=%.2f ms%n",
-                millis.length, millis[millis.length / 2], millis[millis.length * 99 / 100]);
+                "%d %s keys: p50=%.2f p99=%.2f p99.9=%.2f ms%n",
+                millis.length,
+                areStored ? "repeated" : "new",
+                millis[millis.length / 2],
+                millis[millis.length * 99 / 100],
+                millis[(int) (millis.length * 0.999)]);
     }
 
     private static CompletableFuture<Committed> commitDeposit(FencelogTransport transport, String key) {

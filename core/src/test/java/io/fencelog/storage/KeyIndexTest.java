@@ -79,6 +79,18 @@ class KeyIndexTest {
     }
 
     @Test
+    void runsOfAlternatingSizesDoNotAccumulate() {
+        for (int run = 0, ordinal = 0; run < 60; run++) {
+            for (int count = run % 4 == 0 ? 1500 : 1; count > 0; count--) {
+                getIndex().addKey(createId(ordinal++), KeyLookup.Settled.FENCE);
+            }
+            node.saveSnapshot(3);
+        }
+
+        node.runUntil(() -> getIndex().getUsage().runCount() < 25);
+    }
+
+    @Test
     void mergeKeepsTheLaterVerdictOfARepeatedKey() {
         for (int run = 0; run < 7; run++) {
             getIndex().addKey(createId(0), run == 6 ? KeyLookup.Settled.FENCE : KeyLookup.Settled.LOST);

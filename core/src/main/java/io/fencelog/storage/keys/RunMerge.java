@@ -12,8 +12,8 @@ final class RunMerge implements RunJob.Step {
     /** A merge makes the largest of its sources at least this many times as large, which bounds the rewrites of each key. */
     private static final int MIN_GROWTH = 7;
 
-    /** The same for a merge with the most sources. Runs of very different sizes would otherwise accumulate. */
-    private static final int MIN_GROWTH_AT_MAX_SOURCES = 3;
+    /** The same for a merge with the most sources, if large and small ones alternate. Those would otherwise accumulate. */
+    private static final int MIN_GROWTH_OF_MIXED_SIZES = 3;
 
     private static final double MIN_EXPIRED_SHARE = 0.5;
     private static final double MIN_EXPIRED_SHARE_ON_FULL_DISK = 0.05;
@@ -46,6 +46,7 @@ final class RunMerge implements RunJob.Step {
         for (int first = 0; first < runs.size() && runs.get(first).endOrdinal <= endOrdinal; first++) {
             long totalBytes = 0;
             long largestBytes = 0;
+            int lastLarge = first;
             int end = first;
             for (int last = first; last < Math.min(runs.size(), first + MergeCursor.MAX_SOURCES); last++) {
                 KeyRun run = runs.get(last);
@@ -56,8 +57,9 @@ final class RunMerge implements RunJob.Step {
                 }
                 totalBytes += run.getFileBytes();
                 largestBytes = Math.max(largestBytes, run.getFileBytes());
-                int minGrowth = last + 1 - first == MergeCursor.MAX_SOURCES ? MIN_GROWTH_AT_MAX_SOURCES : MIN_GROWTH;
-                end = totalBytes >= minGrowth * largestBytes ? last + 1 : end;
+                lastLarge = 2 * run.getFileBytes() > largestBytes ? last : lastLarge;
+                boolean hasMixedSizes = last + 1 - first == MergeCursor.MAX_SOURCES && lastLarge - first >= MIN_GROWTH;
+                end = totalBytes >= (hasMixedSizes ? MIN_GROWTH_OF_MIXED_SIZES : MIN_GROWTH) * largestBytes ? last + 1 : end;
             }
             if (end > first) {
                 return List.copyOf(runs.subList(first, end));
