@@ -88,6 +88,9 @@ public final class KeyIndex {
     /** As {@link #addKey}, for each key of {@code buffer}. */
     public void addKeys(KeyBuffer buffer) {
         for (int index = 0; index < buffer.length; index += KeyEntries.getLength(buffer.entries, index)) {
+            prefetchedSum += tables.prefetchSlot(buffer.entries, index);
+        }
+        for (int index = 0; index < buffer.length; index += KeyEntries.getLength(buffer.entries, index)) {
             addEntry(buffer.entries, index);
         }
     }
@@ -212,7 +215,7 @@ public final class KeyIndex {
         for (KeyId id : ids) {
             if (id != null) {
                 KeyEntries.putId(node.lookupId, 0, id.timeMillis(), id.highBits(), id.lowBits());
-                prefetchedSum += tables.prefetchSlot(node.lookupId);
+                prefetchedSum += tables.prefetchSlot(node.lookupId, 0);
             }
         }
     }

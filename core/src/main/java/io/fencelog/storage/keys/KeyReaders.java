@@ -1,5 +1,7 @@
 package io.fencelog.storage.keys;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
@@ -12,15 +14,17 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /**
- * Runs {@link SearchBatch}es on a node's key readers. A batch wakes one reader, which is cheapest while the page cache has
- * the pages. While reads go to the device, each reader wakes others, so that the device has all of a batch's reads at once. Thread-safe.
+ * Runs {@link SearchBatch}es on a node's key readers. While the page cache has the pages, a wake-up costs as much as ten searches,
+ * so one reader takes a whole batch, and another starts only for a backlog. While reads go to the device, each reader wakes others, so that the device has all of a batch's reads at once. Thread-safe.
  */
 final class KeyReaders {
     /** A search of a cached page takes a tenth of this, and a device read several times as long. */
     private static final long MIN_DEVICE_READ_NANOS = 25_000;
 
-    /** The readers work in parallel until this many consecutive searches were fast. */
-    private static final int PARALLEL_SEARCH_COUNT = 8;
+    /** A slow search adds this to {@link #slowScore}, and a fast one subtracts 1. A single slow one may only have been preempted. */
+    private static final int SLOW_SEARCH_SCORE = 8;
+
+    private static final int MAX_SLOW_SCORE = 3 * SLOW_SEARCH_SCORE;
 
     private final StorageContext context;
     private final SearchFiles files;
@@ -28,8 +32,10 @@ final class KeyReaders {
     private final List<Reader> readers;
     private final Queue<SearchBatch> batches = new ConcurrentLinkedQueue<>();
 
-    /** A hint, so lost updates do no harm. */
-    private volatile int remainingParallelCount;
+    private final AtomicInteger busyCount = new AtomicInteger();
+
+    /** Above {@link #SLOW_SEARCH_SCORE}, the readers share each batch. A hint, so lost updates do no harm. */
+    private volatile int slowScore;
 
     private record Reader(TaskRunner runner, ByteBuffer page, AtomicBoolean isBusy) {}
 
@@ -44,43 +50,52 @@ final class KeyReaders {
     }
 
     void submitBatch(SearchBatch batch) {
+        boolean hasBacklog = !batches.isEmpty();
         batches.add(batch);
-        wakeReader();
+        if (hasBacklog || slowScore > SLOW_SEARCH_SCORE || busyCount.get() == 0) {
+            wakeReader(null);
+        }
     }
 
-    /** Prefers the first readers, so that the others need no thread on a node whose reads are cached. */
-    private void wakeReader() {
+    /**
+     * Prefers the first readers, so that the others need no thread on a node whose reads are cached.
+     *
+     * @param sharedBatch a batch that another reader has begun, and with which this one helps
+     */
+    private void wakeReader(@Nullable SearchBatch sharedBatch) {
         for (Reader reader : readers) {
             if (!reader.isBusy.get() && reader.isBusy.compareAndSet(false, true)) {
-                reader.runner.execute(() -> runBatches(reader));
+                busyCount.incrementAndGet();
+                reader.runner.execute(() -> runBatches(reader, sharedBatch));
                 return;
             }
         }
     }
 
-    private void runBatches(Reader reader) throws IOException {
-        for (SearchBatch batch = batches.peek(); batch != null; batch = batches.peek()) {
+    private void runBatches(Reader reader, @Nullable SearchBatch sharedBatch) throws IOException {
+        for (SearchBatch batch = sharedBatch == null ? batches.poll() : sharedBatch; batch != null; batch = batches.poll()) {
             runSearches(reader, batch);
-            batches.remove(batch);
         }
         reader.isBusy.set(false);
-        // A batch that arrived since the last peek may have found every reader busy.
+        busyCount.decrementAndGet();
+        // A batch that arrived since the last poll may have counted on this reader.
         if (!batches.isEmpty()) {
-            wakeReader();
+            wakeReader(null);
         }
     }
 
     private void runSearches(Reader reader, SearchBatch batch) throws IOException {
         for (RunSearch search = batch.claimSearch(); search != null; search = batch.claimSearch()) {
-            int parallelCount = remainingParallelCount;
-            if (parallelCount > 0 && batch.hasUnclaimedSearches()) {
-                wakeReader();
+            int score = slowScore;
+            if (score > SLOW_SEARCH_SCORE && batch.hasUnclaimedSearches()) {
+                wakeReader(batch);
             }
             long startNanos = context.time.getMonotonicNanos();
             search.findAnswer(files, reader.page);
-            boolean isSlow = context.time.getMonotonicNanos() - startNanos >= MIN_DEVICE_READ_NANOS;
-            if (isSlow || parallelCount > 0) {
-                remainingParallelCount = isSlow ? PARALLEL_SEARCH_COUNT : parallelCount - 1;
+            if (context.time.getMonotonicNanos() - startNanos >= MIN_DEVICE_READ_NANOS) {
+                slowScore = Math.min(MAX_SLOW_SCORE, slowScore + SLOW_SEARCH_SCORE);
+            } else if (score > 0) {
+                slowScore = score - 1;
             }
             if (batch.finishSearch()) {
                 reader.runner.postCompletion(() -> completionListener.accept(batch));

@@ -78,9 +78,9 @@ final class MemoryTable {
         return address < 0 ? null : KeyEntries.decodeVerdict(getChunk(address), getIndex(address));
     }
 
-    /** Loads the slot at which {@link #findVerdict} starts, and returns an arbitrary number. */
-    int prefetchSlot(long hash) {
-        return slots == null ? 0 : slots.getAddress(slots.getHomeSlot(hash));
+    /** Loads the slot of the ID at {@code index} of {@code array}, and returns an arbitrary number. */
+    int prefetchSlot(byte[] array, int index) {
+        return slots == null ? 0 : slots.getAddress(slots.getHomeSlot(KeyEntries.hashId(array, index, seed)));
     }
 
     /** No thread may use this table afterwards. */

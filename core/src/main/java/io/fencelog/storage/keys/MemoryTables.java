@@ -56,8 +56,8 @@ final class MemoryTables {
     }
 
     /** See {@link MemoryTable#prefetchSlot}. */
-    int prefetchSlot(byte[] id) {
-        return active == null ? 0 : active.prefetchSlot(KeyEntries.hashId(id, 0, node.seed));
+    int prefetchSlot(byte[] array, int index) {
+        return active == null ? 0 : active.prefetchSlot(array, index);
     }
 
     long getActiveBytes() {

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Searches that the event loop collects, that any number of key readers then share, and that complete together. */
 final class SearchBatch {
-    /** One reader takes about 0.1 ms for this many cached pages, so a long iteration overlaps with its own searches. */
-    private static final int MAX_SEARCHES = 64;
+    /** One reader takes about 0.5 ms for this many cached pages, so a long iteration overlaps with its own searches. */
+    private static final int MAX_SEARCHES = 256;
 
     /** Run once this batch and all earlier ones have finished. Event loop only. */
     final List<Runnable> laterTasks = new ArrayList<>();
