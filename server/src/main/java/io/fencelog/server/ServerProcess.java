@@ -84,6 +84,7 @@ public final class ServerProcess {
         ServerOptions options = new ServerOptions(
                 runtime.maxMemory() / nodes.size(),
                 Math.max(1, Math.round((float) runtime.availableProcessors() / nodes.size())),
+                nodes.size(),
                 ServerProcess::haltProcess,
                 reply -> true,
                 stores);
