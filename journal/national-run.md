@@ -47,3 +47,7 @@ One server's process used 3.0 cores with a region down: 79% on its three event l
 - **Snapshots and key files are two thirds of the disk writes**: 200 of 307 MB/s on one machine. A replica's snapshot has 42 MB.
 - **The region's return was the worst phase.** Two of its three machines filled their disks while they caught up, and refused appends. Obsolete files also piled up on a busy machine that had not been away.
 - **Leaders moved 392 times**, 259 of them because of a backlog, although all nodes were about equally busy. With a region down, nodes led between none and five shards.
+
+## The second run
+
+**Question.** Do I/O threads, keyed batches, paced entries and credits, the wider delegation, fewer snapshots and handovers, and a paced catch-up meet the waits at full size? What limits them next?
