@@ -9,6 +9,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Idempotency keys and their index](idempotency-keys.md)
 - [Spellings of an idempotency key](key-spellings.md)
 - [A keyed append names its sender](keyed-sender.md)
+- [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
@@ -23,6 +24,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Followers apply off the commit path](follower-apply.md)
 - [Confirmation with fewer hops and rows](cheap-confirmation.md)
 - [Followers learn of a commit from each other](delegated-commit.md)
+- [Fewer, larger entries on a busy shard](paced-entries.md)
 - [The longest wait when a node fails](failover.md)
 - [One health value](health.md)
 - [Slow, cold and silent nodes](slow-nodes.md)
@@ -79,6 +81,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backup and restore](backup.md)
 - [Verifying that a backup restores, and is whole](backup-verification.md)
 - [A continuous archive in an object store](continuous-archive.md)
+- [An archive that has run for years](old-archives.md)
 - [Reading trimmed records from the archive](archived-reads.md)
 - [Replaying a file of payments](replaying-a-file.md)
 - [Generations](generations.md)
@@ -92,6 +95,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Threads, scheduling and overload
 
 - [A machine runs several nodes](machines.md)
+- [Adding and removing nodes under load](changing-nodes.md)
 - [One event loop per node](one-event-loop.md)
 - [The parts of a replica hold `ReplicaCore`](replica-packages.md)
 - [Sockets on the event loop](server-event-loop.md)

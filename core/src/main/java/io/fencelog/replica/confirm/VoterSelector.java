@@ -4,7 +4,6 @@ import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -31,7 +30,7 @@ final class VoterSelector {
     /** With two round trips, the age at which a timed request counts as lost. */
     private static final long LOSS_MILLIS = 100;
 
-    /** From this round trip of a majority on, the hop that a delegated commit saves is worth its rows. */
+    /** From this shortest round trip of a majority on, a delegated commit is worth its rows. Busy loops alone do not reach it. */
     private static final long DISTANT_MILLIS = 3;
 
     private static final long DISTANCE_INTERVAL_MILLIS = 250;
@@ -43,6 +42,7 @@ final class VoterSelector {
     private List<Follower> followers = List.of();
     private long[] sortedDelays = new long[0];
     private long nextDistanceMillis = Long.MIN_VALUE;
+    private long majorityRoundTripMillis;
     private boolean areFollowersDistant;
     private long timeoutNanos = MIN_TIMEOUT_NANOS;
 
@@ -67,7 +67,6 @@ final class VoterSelector {
         long delayNanos;
 
         boolean isSelected;
-        boolean isRequired;
         boolean isNear;
 
         Follower(int nodeId, long nowNanos) {
@@ -87,10 +86,10 @@ final class VoterSelector {
         Leader leader = replica.getRaft().getLeader();
         if (leader != null && context.getNowMillis() >= nextDistanceMillis) {
             nextDistanceMillis = context.getNowMillis() + DISTANCE_INTERVAL_MILLIS;
-            long majorityMillis = leader.getMajorityRoundTripMillis();
-            areFollowersDistant = majorityMillis >= DISTANT_MILLIS;
-            followers.forEach(follower ->
-                    follower.isNear = areFollowersDistant && 2 * getRoundTripMillis(follower) < majorityMillis);
+            majorityRoundTripMillis = leader.getMajorityRoundTripMillis();
+            areFollowersDistant = leader.isMajorityFartherThan(DISTANT_MILLIS);
+            followers.forEach(follower -> follower.isNear =
+                    areFollowersDistant && 2 * getRoundTripMillis(follower) < majorityRoundTripMillis);
             voterIds = List.of();
             updateFollowers();
         }
@@ -100,15 +99,8 @@ final class VoterSelector {
         return areFollowersDistant;
     }
 
-    /** Returns the selected followers on whose answers the leader relies. They are too few if several are suspect. */
-    List<Integer> listRequiredFollowers() {
-        List<Integer> nodeIds = new ArrayList<>(followers.size());
-        for (Follower follower : followers) {
-            if (follower.isRequired) {
-                nodeIds.add(follower.nodeId);
-            }
-        }
-        return nodeIds;
+    long getMajorityRoundTripMillis() {
+        return majorityRoundTripMillis;
     }
 
     /** Returns whether every voter should get a request that has been open since {@code startNanos}. */
@@ -122,13 +114,11 @@ final class VoterSelector {
         long nowNanos = getNowNanos();
         int missingCount = countRequiredFollowers();
         for (Follower follower : followers) {
-            follower.isRequired = false;
             if (isSuspect(follower, subject, nowNanos)) {
                 follower.isSelected = nowNanos - follower.timedSinceNanos >= PROBE_INTERVAL_NANOS
                         && canTimeRequest(follower, nowNanos);
             } else {
-                follower.isRequired = missingCount > 0 && isReachable(follower.nodeId);
-                follower.isSelected = follower.isRequired;
+                follower.isSelected = missingCount > 0 && isReachable(follower.nodeId);
                 missingCount -= follower.isSelected ? 1 : 0;
             }
         }
