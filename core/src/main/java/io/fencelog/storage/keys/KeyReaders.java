@@ -1,7 +1,5 @@
 package io.fencelog.storage.keys;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import org.jspecify.annotations.Nullable;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
@@ -11,7 +9,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs {@link SearchBatch}es on a node's key readers. While the page cache has the pages, a wake-up costs as much as ten searches,
@@ -73,7 +73,9 @@ final class KeyReaders {
     }
 
     private void runBatches(Reader reader, @Nullable SearchBatch sharedBatch) throws IOException {
-        for (SearchBatch batch = sharedBatch == null ? batches.poll() : sharedBatch; batch != null; batch = batches.poll()) {
+        for (SearchBatch batch = sharedBatch == null ? batches.poll() : sharedBatch;
+                batch != null;
+                batch = batches.poll()) {
             runSearches(reader, batch);
         }
         reader.isBusy.set(false);

@@ -59,7 +59,9 @@ final class RunMerge implements RunJob.Step {
                 largestBytes = Math.max(largestBytes, run.getFileBytes());
                 lastLarge = 2 * run.getFileBytes() > largestBytes ? last : lastLarge;
                 boolean hasMixedSizes = last + 1 - first == MergeCursor.MAX_SOURCES && lastLarge - first >= MIN_GROWTH;
-                end = totalBytes >= (hasMixedSizes ? MIN_GROWTH_OF_MIXED_SIZES : MIN_GROWTH) * largestBytes ? last + 1 : end;
+                end = totalBytes >= (hasMixedSizes ? MIN_GROWTH_OF_MIXED_SIZES : MIN_GROWTH) * largestBytes
+                        ? last + 1
+                        : end;
             }
             if (end > first) {
                 return List.copyOf(runs.subList(first, end));

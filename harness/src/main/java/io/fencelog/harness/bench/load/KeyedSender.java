@@ -10,7 +10,9 @@ import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.Setting;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -52,7 +54,9 @@ final class KeyedSender {
             KeyedTransfer earlier =
                     random.nextBoolean() ? delayed.getAndSet(random.nextInt(DELAYED_CAPACITY), keyed) : null;
             pendingRepetitionCount.increment();
-            repeatTransfer(Objects.requireNonNullElse(earlier, keyed), verdict -> pendingRepetitionCount.decrement());
+            repeatTransfer(
+                    earlier == null || mayExpireSoon(earlier) ? keyed : earlier,
+                    verdict -> pendingRepetitionCount.decrement());
         }
     }
 
@@ -64,6 +68,15 @@ final class KeyedSender {
     void stopSending() {
         stopped = true;
         otherEngine.close();
+    }
+
+    /** An expired key gets no verdict, so its repetition would stay pending. */
+    private boolean mayExpireSoon(KeyedTransfer keyed) {
+        long retentionMillis = otherEngine.getMetadata().getSetting(Setting.KEY_RETENTION_MILLIS);
+        long timeMillis = KeyTimes.selectEarlierTime(
+                keyed.createdAtMillis,
+                KeyId.of(keyed.transfer.key(), keyed.idempotencyKey).timeMillis());
+        return retentionMillis > 0 && KeyTimes.isExpired(timeMillis, System.currentTimeMillis() - retentionMillis / 2);
     }
 
     private void sendAttempt(LogOperations engine, KeyedTransfer keyed, Consumer<Verdict> listener) {
