@@ -43,24 +43,29 @@ public final class EntryCompression {
 
     /** Returns the compressed form of valid, uncompressed {@code data}, or {@code data} itself unless that saves an eighth. */
     public static byte[] compress(byte[] data) {
-        if (data.length > MAX_ORIGINAL_BYTES) {
+        return compress(data, data.length);
+    }
+
+    /** As {@link #compress(byte[])}, for the first {@code dataLength} bytes. */
+    public static byte[] compress(byte[] data, int dataLength) {
+        if (dataLength > MAX_ORIGINAL_BYTES) {
             return data;
         }
         byte[] differences = DIFFERENCES.get();
-        System.arraycopy(data, 0, differences, 0, data.length);
-        Arrays.fill(differences, data.length, data.length + PADDING_BYTES, (byte) 0);
-        xorHeaders(data, differences, data.length);
-        int maxLength = data.length - data.length / 8;
+        System.arraycopy(data, 0, differences, 0, dataLength);
+        Arrays.fill(differences, dataLength, dataLength + PADDING_BYTES, (byte) 0);
+        xorHeaders(data, differences, dataLength);
+        int maxLength = dataLength - dataLength / 8;
         byte[] output = OUTPUT.get();
-        int length = encodeRuns(differences, data.length, output, maxLength);
-        if (length > maxLength || length * MAX_RATIO < data.length) {
+        int length = encodeRuns(differences, dataLength, output, maxLength);
+        if (length > maxLength || length * MAX_RATIO < dataLength) {
             return data;
         }
         LittleEndian.putLong(output, 0, LittleEndian.getLong(data, 0));
         output[MARKER_FIELD] = MARKER;
-        LittleEndian.putShort(output, LENGTH_FIELD, (short) data.length);
-        LittleEndian.putShort(
-                output, RECORD_COUNT_FIELD, (short) countRecords(new LogEntry(0, 0, LogEntry.Kind.COMMANDS, data)));
+        LittleEndian.putShort(output, LENGTH_FIELD, (short) dataLength);
+        LittleEndian.putShort(output, RECORD_COUNT_FIELD, (short)
+                countRecords(new LogEntry(0, 0, LogEntry.Kind.COMMANDS, data, 0, dataLength)));
         return Arrays.copyOf(output, length);
     }
 

@@ -266,8 +266,10 @@ public final class ProposalQueue implements ApplyListener {
             proposed.add(proposal);
         }
         int messageBytes = messages.remaining();
-        byte[] data = EntryBuilder.join(timestampMillis, commands, messages);
-        long index = leader.propose(canCompress() ? EntryCompression.compress(data) : data);
+        long index = leader.propose(
+                canCompress()
+                        ? EntryBuilder.joinCompressed(timestampMillis, commands, messages)
+                        : EntryBuilder.join(timestampMillis, commands, messages));
         if (messageBytes > 0) {
             proposedMessages.add(new MessageShare(index, messageBytes));
             addProposedMessageBytes(messageBytes);
