@@ -12,10 +12,20 @@ At 300,000 per second, a process has under one append per shard and millisecond.
 | One call for all shards of a node | Not built. It is eight times larger on five nodes, but a shard without a leader would withhold the other shards' replies, and proposals and confirmations stay per shard |
 | A fixed wait for further appends | Not built: it delays every append at a low rate |
 | **One call per shard, which leaves at a quarter of the unanswered appends or after 4 ms** | Chosen. It is [the rule of sessions](client-batching.md), over all clients of a thread. The 4 ms keep a long round trip from adding a quarter of itself. Neither number was tuned |
+| **The same, but no wait below 16 unanswered appends** | Added, after the calculation below |
 | A batch command in the log | Not built. Clients of wire version 4 decode entries, and [compression](call-cost.md#log-bytes) already removes the repeated headers |
 | One array for the call's records | Not built. It saves two objects of about 32 bytes per record, and every rule would need a second form for a slice |
 | Every rule rewritten for batches | Not built. Lost keys, spellings and state limits have about 1,500 lines of rules, for requests that are rare |
 | **The batch accepts only new keys, and passes each other append to the existing rules** | Chosen. No refusal is decided in two classes. A duplicate keeps its reservation and its lookup when it is passed on |
+
+The rule's mean wait and batch size, computed for Poisson arrivals and a constant round trip:
+
+| appends per ms and shard; round trip | without the minimum | with it |
+| --- | --- | --- |
+| 0.6; 4 ms, as in `production` | 0.12 ms; 1.1 | 0.00 ms; 1.0 |
+| 0.6; 25 ms | 2.0 ms; 3.1 | 1.0 ms; 1.5 |
+| 0.6; 75 ms | 2.6 ms; 3.5 | 2.6 ms; 3.5 |
+| 3.1; 10 ms | 1.0 ms; 7.3 | 1.0 ms; 7.2 |
 
 A shard that has lost history or keys, or has keys of format 2, passes on every append for good. So does every shard while a node is at its state limit. Those still save the costs of the call.
 

@@ -243,7 +243,7 @@ final class IoLoop {
             if (unfinished || !tasks.isEmpty() || stopped) {
                 eventLoop.runNow();
             } else if (!spinPolicy.pollForWork(() -> eventLoop.runNow() > 0)) {
-                eventLoop.run(TimeUnit.MILLISECONDS.toNanos(ClientCore.TICK_MILLIS));
+                eventLoop.run(TimeUnit.MILLISECONDS.toNanos(network.getCore().getIdleMillis()));
             }
             long endNanos = TimeSource.SYSTEM.getMonotonicNanos();
             maxIterationNanos.accumulateAndGet(endNanos - startNanos, Math::max);

@@ -92,6 +92,12 @@ public final class ClientCore {
         return scheduler.flush();
     }
 
+    /** Returns how long the next {@link #flushSlices} may wait for an input: until the first timer, and from 1 ms to one tick. */
+    public long getIdleMillis() {
+        long nowMillis = scheduler.getNowMillis();
+        return Math.max(nowMillis + 1, Math.min(scheduler.getNextTimerMillis(), nowMillis + TICK_MILLIS)) - nowMillis;
+    }
+
     /** Repeats {@link #flushSlices} until no work remains. */
     public void flush() {
         while (flushSlices()) {}

@@ -13,6 +13,9 @@ final class KeyedBatcher extends Task {
 
     private static final int CALLS_IN_FLIGHT = 4;
 
+    /** With fewer unanswered appends, a wait would cost latency and save almost no call. */
+    private static final int MIN_STARTED_COUNT = 16;
+
     final ClientContext context;
     final int shard;
     private @Nullable KeyedCall openCall;
@@ -66,7 +69,8 @@ final class KeyedBatcher extends Task {
     @Override
     void advance(long nowMillis) {
         if (openCall != null
-                && (openCall.getAppendCount() * CALLS_IN_FLIGHT > startedCount
+                && (startedCount < MIN_STARTED_COUNT
+                        || openCall.getAppendCount() * CALLS_IN_FLIGHT > startedCount
                         || awaitTime(firstStartMillis + MAX_DELAY_MILLIS, nowMillis))) {
             startOpenCall();
         }

@@ -91,6 +91,11 @@ final class Scheduler {
                 : timers.computeIfAbsent(dueMillis, unused -> new TaskList<>()).add(task, false);
     }
 
+    /** Returns the due time of the first timer, or {@link Task#NO_TIMER}. */
+    long getNextTimerMillis() {
+        return timers.isEmpty() ? Task.NO_TIMER : timers.firstKey();
+    }
+
     void runAtFlush(Runnable action) {
         runAt(Long.MIN_VALUE, action);
     }

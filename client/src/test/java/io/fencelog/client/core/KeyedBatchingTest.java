@@ -45,10 +45,10 @@ class KeyedBatchingTest {
     }
 
     @Test
-    void firstAppendsLeaveAtOnceAndALaterOneWaitsForAReplyOrATick() {
+    void firstAppendsLeaveAtOnceAndALaterOneWaitsForAReplyOrItsTimer() {
         List<SentCall> calls = new ArrayList<>();
-        for (String key : List.of("a", "b", "c", "d")) {
-            sendFromTransport(key);
+        for (int index = 0; index < 16; index++) {
+            sendFromTransport("first-" + index);
             calls.add(cluster.takeCall());
         }
         sendFromTransport("e");
@@ -58,6 +58,7 @@ class KeyedBatchingTest {
 
         sendFromTransport("f");
         cluster.expectCalls();
+        assertThat(cluster.core.getIdleMillis()).isEqualTo(KeyedBatcher.MAX_DELAY_MILLIS);
         cluster.tickAfter(KeyedBatcher.MAX_DELAY_MILLIS);
         assertThat(listKeys(cluster.takeCall())).containsExactly("f");
     }
@@ -74,9 +75,10 @@ class KeyedBatchingTest {
 
     @Test
     void resolveDoesNotOvertakeAWaitingAppend() {
-        sendFromTransport("a", "b", "c", "d");
+        sendFromTransport(IntStream.range(0, 16).mapToObj(String::valueOf).toArray(String[]::new));
         cluster.takeCall();
         sendFromTransport("e");
+        cluster.expectCalls();
         cluster.core.call(0, new IdempotencyKey(KEY, "e").createResolve(), reply -> {});
         assertThat(cluster.takeCalls())
                 .<Class<?>>map(call -> call.request().getClass())
