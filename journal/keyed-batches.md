@@ -82,3 +82,18 @@ processor time. The four rows ran side by side on separate processors. Cells are
 | 4 | 880, 834, 906 | 1,883, 1,978, 1,500 |
 
 The same machine ran `capacity-keys --rate 200000` with 125 to 414 s of steal time per run. Both builds had a p99 of over 2 s there, so those runs decide nothing.
+
+## Other paths
+
+Single runs on the 14 shared processors, so the latencies mostly show the machine's other load.
+
+| load | result | processor time per transfer |
+| --- | --- | --- |
+| one payer, 100,000 debits/s for 14 s | all committed; p50 20 ms, p99 202 ms | 8.2 µs on its leader's loop, which had no I/O thread or worker: 2.8 to apply, 0.7 to start calls, 0.6 to decode and validate |
+| HTTP, 60,000/s in batches of 100, to random nodes | p50 31 ms, p99 94 ms | 17 µs on the HTTP threads, half of it for the replies |
+| HTTP, 20,000/s singly, with a tenth as many reads | p50 10 ms, p99 46 ms | 93 µs on the HTTP threads |
+
+The keyed writes of an HTTP batch share one call per shard (`CallBatch`); that change was not timed by itself. Single HTTP calls are not batched: the socket's write alone takes 21 µs.
+Lookups and Resolves remain single calls, and were not timed again [since their floods](lookup-floods.md). They ran at 200,000 to 260,000 per second then.
+
+`EntryBuilder` now joins an entry in a buffer of the thread. That array was 340 of the proposal's 538 bytes in the table above.
