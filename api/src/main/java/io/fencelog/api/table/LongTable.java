@@ -34,8 +34,8 @@ public final class LongTable {
     private static final int MAX_DEPTH = 30;
     private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
-    /** Most probes end within this many slots. */
-    private static final int PREFETCHED_SLOTS = 4;
+    /** The elements of a page in one cache line. Most probes end within two lines. */
+    private static final int CACHE_LINE_LENGTH = 8;
 
     // The first word of a snapshot. Releases before 1e01aa45 wrote the size there, and then a key and a value per
     // entry.
@@ -58,6 +58,9 @@ public final class LongTable {
 
     /** Invariant: a page of depth d fills an aligned range of {@code 2^(depth - d)} elements. */
     private long[][] directory;
+
+    /** The size of each page of {@link #directory}, in steps. With it, a prefetch need not wait for the page's header. */
+    private byte[] stepCounts;
 
     private int depth;
 
@@ -89,6 +92,7 @@ public final class LongTable {
                 PROCESS_SEED,
                 Long.SIZE - Long.numberOfLeadingZeros(expectedSize / PageLayout.getMaxEntryCount(MAX_SLOT_COUNT)));
         Arrays.setAll(directory, index -> createPage(depth, PageLayout.computeSlotCount(expectedSize >> depth)));
+        computeStepCounts();
     }
 
     private LongTable(PageLayout layout, long seed, int depth) {
@@ -96,6 +100,7 @@ public final class LongTable {
         this.seed = seed;
         this.depth = depth;
         directory = new long[1 << depth][];
+        stepCounts = new byte[1 << depth];
     }
 
     /** Creates a table that accepts {@link #putTagged}. */
@@ -139,12 +144,13 @@ public final class LongTable {
      */
     public void prefetch(long[] keys, int count) {
         long sum = 0;
-        int lastElement = PREFETCHED_SLOTS * layout.slotLength() - 1;
         for (int index = 0; index < count; index++) {
             long hash = hashKey(keys[index]);
-            long[] page = directory[getDirectoryIndex(hash)];
-            int slot = layout.getHomeSlot(page, hash);
-            sum += page[slot] + page[Math.min(slot + lastElement, page.length - 1)];
+            int directoryIndex = getDirectoryIndex(hash);
+            long[] page = directory[directoryIndex];
+            int slotCount = stepCounts[directoryIndex] * SLOT_STEP;
+            int slot = layout.getHomeSlot(slotCount, hash);
+            sum += page[slot] + page[Math.min(slot + CACHE_LINE_LENGTH, layout.slotLength() * slotCount)];
         }
         prefetchSink = sum;
     }
@@ -173,7 +179,7 @@ public final class LongTable {
         contentHash -= PageLayout.hashChange(key, page[gap + VALUE], layout.getTag(page, gap));
         int slotsLength = page.length - FIRST_SLOT;
         for (int slot = layout.getNextSlot(page, gap); page[slot] != 0; slot = layout.getNextSlot(page, slot)) {
-            int homeSlot = layout.getHomeSlot(page, hashKey(~page[slot]));
+            int homeSlot = layout.getHomeSlot(page[SLOT_COUNT], hashKey(~page[slot]));
             if (Math.floorMod(slot - homeSlot, slotsLength) >= Math.floorMod(slot - gap, slotsLength)) {
                 page = prepareWrite(page, gap, hash);
                 System.arraycopy(page, slot, page, gap, layout.slotLength());
@@ -225,7 +231,7 @@ public final class LongTable {
             for (int index = 0; index < pages.length; index += pages.length >> copy[DEPTH]) {
                 log.readPage(index, pages[index], copy);
                 output.writeByte((int) copy[DEPTH]);
-                output.writeByte((int) copy[SLOT_COUNT] / SLOT_STEP);
+                output.writeByte(getStepCount(copy));
                 codec.writeSlots(copy, output);
                 computedHash += layout.hashEntries(copy);
             }
@@ -275,6 +281,7 @@ public final class LongTable {
         table.directory = pages.stream()
                 .flatMap(page -> Collections.nCopies(1 << (table.depth - page[DEPTH]), page).stream())
                 .toArray(long[][]::new);
+        table.computeStepCounts();
         return table;
     }
 
@@ -365,6 +372,7 @@ public final class LongTable {
         int span = 1 << (depth - page[DEPTH]);
         int firstIndex = getDirectoryIndex(hash) & -span;
         Arrays.fill(directory, firstIndex, firstIndex + span, page);
+        Arrays.fill(stepCounts, firstIndex, firstIndex + span, getStepCount(page));
         return page;
     }
 
@@ -418,5 +426,17 @@ public final class LongTable {
         }
         directory = doubled;
         depth++;
+        computeStepCounts();
+    }
+
+    private void computeStepCounts() {
+        stepCounts = new byte[directory.length];
+        for (int index = 0; index < directory.length; index++) {
+            stepCounts[index] = getStepCount(directory[index]);
+        }
+    }
+
+    private static byte getStepCount(long[] page) {
+        return (byte) (page[SLOT_COUNT] / SLOT_STEP);
     }
 }

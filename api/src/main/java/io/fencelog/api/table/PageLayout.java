@@ -74,8 +74,8 @@ record PageLayout(int slotLength) {
     }
 
     /** Uses the low half of {@code hash}, which selects no page. */
-    int getHomeSlot(long[] page, long hash) {
-        return FIRST_SLOT + slotLength * (int) (((hash & 0xFFFFFFFFL) * page[SLOT_COUNT]) >>> Integer.SIZE);
+    int getHomeSlot(long slotCount, long hash) {
+        return FIRST_SLOT + slotLength * (int) (((hash & 0xFFFFFFFFL) * slotCount) >>> Integer.SIZE);
     }
 
     int getNextSlot(long[] page, int slot) {
@@ -84,7 +84,7 @@ record PageLayout(int slotLength) {
 
     /** Returns the slot that holds {@code key}, or the empty slot where it belongs. A page always has an empty slot. */
     int findSlot(long[] page, long key, long hash) {
-        int slot = getHomeSlot(page, hash);
+        int slot = getHomeSlot(page[SLOT_COUNT], hash);
         while (page[slot] != ~key && page[slot] != 0) {
             slot = getNextSlot(page, slot);
         }
