@@ -208,26 +208,6 @@ final class BenchLedger {
         return shards;
     }
 
-    /** Reports each sampled account that still has a held amount after every hold's timeout. */
-    void checkHoldsEnd(ScanPool pool) {
-        if (context.workload.data().cardShare() == 0) {
-            return;
-        }
-        List<Long> accounts = new ArrayList<>(
-                LongStream.of(context.selectCheckedAccounts()).boxed().toList());
-        Polling.pollCondition(
-                () -> {
-                    accounts.removeIf(
-                            account -> Futures.await(LedgerClient.getAccount(pool.getFirstTransport(), account, null))
-                                            .held()
-                                    == 0);
-                    return accounts.isEmpty();
-                },
-                Duration.ofMillis(2 * CardPayments.MAX_TIMEOUT_MILLIS));
-        accounts.forEach(account -> context.recorder.recordEvent(
-                new Event.AuditViolation("account=" + account + " has a held amount after every timeout")));
-    }
-
     void recordAudit(ScanPool pool) {
         Futures.await(LedgerAudit.run(pool.getFirstTransport()))
                 .violations()

@@ -75,6 +75,7 @@ public final class BenchRun implements AutoCloseable {
     private final @Nullable LedgerReading initialSample;
     private final LoadGenerator load;
     private final Subscribers subscribers;
+    private final @Nullable CardChecks cardChecks;
     private final TimelineSampler timeline;
     private final NodeTimeSampler nodeTimes;
     private final TransferFactory extraTransfers;
@@ -126,6 +127,7 @@ public final class BenchRun implements AutoCloseable {
         }
         load = new LoadGenerator(context);
         subscribers = new Subscribers(context, load.getClientIds(), shards);
+        cardChecks = workload.data().cardShare() > 0 ? new CardChecks(context, shards) : null;
         timeline = new TimelineSampler(context, load::getPendingTransferCount);
         nodeTimes = new NodeTimeSampler(context);
         extraTransfers = new TransferFactory(
@@ -205,6 +207,9 @@ public final class BenchRun implements AutoCloseable {
         threads.add(RunContext.startThread("credits", new CreditMonitor(context)::sampleUncredited));
         threads.add(RunContext.startThread("timeline", timeline::sampleSeconds));
         threads.add(RunContext.startThread("timeline", nodeTimes::sampleNodes));
+        if (cardChecks != null) {
+            threads.add(RunContext.startThread("feed", cardChecks::followFeed));
+        }
         threads.forEach(thread -> thread.whenComplete((unused, failure) -> {
             if (failure != null) {
                 context.clock.stopLoad(); // finish() throws the failure.
@@ -302,8 +307,10 @@ public final class BenchRun implements AutoCloseable {
             }
             ledger.awaitCredits(pool);
             subscribers.awaitOffsets(pool.describeShards(), SUBSCRIBER_TIMEOUT);
+            if (cardChecks != null) {
+                cardChecks.checkFinalState();
+            }
             context.close();
-            ledger.checkHoldsEnd(pool);
             ledger.recordAudit(pool);
             if (initialSample == null) {
                 ledger.recordFinalState(pool);

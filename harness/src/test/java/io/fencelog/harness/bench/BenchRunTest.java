@@ -1,5 +1,6 @@
 package io.fencelog.harness.bench;
 
+import io.fencelog.harness.bench.workload.CardPayments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -86,8 +87,9 @@ class BenchRunTest {
         }
 
         assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
-        assertThat(result.check().balances()).isEqualTo(100);
+        assertThat(result.check().balances()).isEqualTo(100 + CardPayments.CURRENCY_ACCOUNT_COUNT);
         assertThat(result.check().credits()).isPositive();
+        assertThat(progress).anyMatch(line -> line.matches("checked the feed, and the statements and holds of [1-9]\\d+ balances"));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.fencelog.harness.bench.context;
 
+import java.util.Locale;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.checker.SampleChecker;
 import io.fencelog.checker.history.HistoryFileWriter;
@@ -37,6 +38,9 @@ public final class RunContext implements AutoCloseable {
     public final RunClock clock = new RunClock();
     public final Measurements measurements;
     public final Recorder recorder;
+
+    /** New for each run, so that card payments find no balance or settings in it. */
+    public final String cardCurrency = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX).toUpperCase(Locale.ROOT);
 
     /** Null unless the options select the sample check. */
     public final @Nullable SampleChecker sampleChecker;

@@ -213,7 +213,8 @@ public final class LoadGenerator {
                 workload,
                 factory,
                 random,
-                () -> workload.clients().idempotencyKeys().createKey(context.options.clientIdPrefix()));
+                () -> workload.clients().idempotencyKeys().createKey(context.options.clientIdPrefix()),
+ context.cardCurrency);
         return (second, intendedMicros) -> {
             for (Transfer transfer : cards.drawSteps(factory.createScheduled(second, intendedMicros))) {
                 transfer.writeGenerator(context.options.getShare());
