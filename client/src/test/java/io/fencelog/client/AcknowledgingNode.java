@@ -3,6 +3,7 @@ package io.fencelog.client;
 import io.fencelog.protocol.CallClass;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedAppends;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RecordBatch;
@@ -11,6 +12,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.codec.MessageCodec;
+import io.fencelog.protocol.transport.ChannelOwner;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -92,6 +94,10 @@ final class AcknowledgingNode implements AutoCloseable {
             RecordBatch batch = new RecordBatch().wrap(append.batch(), 0);
             return new Reply.Applied(batch.getFirstSequence() - 1, new byte[Short.BYTES * batch.getRecordCount()]);
         }
+        if (request instanceof KeyedAppends batch) {
+            return new Reply.Applied(
+                    0, new byte[Short.BYTES * batch.getAppends().size()]);
+        }
         if (request instanceof Request.GetEpoch) {
             return new Reply.Epoch(false, 0);
         }
@@ -103,7 +109,12 @@ final class AcknowledgingNode implements AutoCloseable {
 
         void accept(Channel channel) {
             Message.Hello hello = new Message.Hello("mock", nodeId, TrafficClass.CONTROL);
-            messages = MessageChannel.accept(channel, hello, MessageChannel.MAX_FRAME_BYTES, new MessageCodec(), this);
+            messages = MessageChannel.accept(
+                    channel,
+                    hello,
+                    MessageChannel.MAX_FRAME_BYTES,
+                    new ChannelOwner(channel.eventLoop(), new MessageCodec(), new MessageCodec()),
+                    this);
         }
 
         @Override
