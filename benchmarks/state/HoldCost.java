@@ -94,7 +94,13 @@ final class HoldCost {
     }
 
     /** Has only what deposits and holds read. */
-    private record KeyedRecord(byte[] getArray, KeyId id) implements RecordView {
+    private record KeyedRecord(
+            KeyId id, long getOffset, long getTimestampMillis, int getMachineVersion, byte[] getArray,
+            int getKeyIndex, int getKeyLength, int getPayloadIndex, int getPayloadLength) implements RecordView {
+        KeyedRecord(byte[] payload, KeyId id) {
+            this(id, 0, 1, 2, payload, 0, 0, 0, payload.length);
+        }
+
         @Override
         public int encodeRequestId(byte[] output, int startIndex) {
             LittleEndian.wrap(output).position(startIndex).putLong(id.highBits()).putLong(id.getSequence());
@@ -104,41 +110,6 @@ final class HoldCost {
         @Override
         public int encodeIdempotencyKey(byte[] output, int startIndex) {
             return 1;
-        }
-
-        @Override
-        public long getOffset() {
-            return 0;
-        }
-
-        @Override
-        public long getTimestampMillis() {
-            return 1;
-        }
-
-        @Override
-        public int getMachineVersion() {
-            return 2;
-        }
-
-        @Override
-        public int getKeyIndex() {
-            return 0;
-        }
-
-        @Override
-        public int getKeyLength() {
-            return 0;
-        }
-
-        @Override
-        public int getPayloadIndex() {
-            return 0;
-        }
-
-        @Override
-        public int getPayloadLength() {
-            return getArray.length;
         }
     }
 }
