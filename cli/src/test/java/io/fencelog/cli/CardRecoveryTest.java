@@ -31,6 +31,9 @@ import io.fencelog.ledger.client.LedgerFeed;
 import io.fencelog.ledger.client.LedgerOutcome;
 import io.fencelog.ledger.client.MissingLeg;
 import io.fencelog.ledger.client.OrphanedCredit;
+import io.fencelog.node.NodeStatus;
+import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.server.ClusterRestorer;
 import io.fencelog.server.recovery.OnlineBackup;
@@ -48,11 +51,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -62,23 +67,26 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * A card issuer loses the second half of its payments, and replays them from its own records as docs/recovery.md says. Every account must
+ * A card issuer loses its latest payments, and replays them from its own records as docs/recovery.md says. Every account must
  * then be as before the loss, and every statement and hold must agree with the feed.
  */
 @Timeout(600)
 class CardRecoveryTest {
     private static final int ACCOUNT_COUNT = 30;
-    private static final int PAYMENTS_PER_HALF = 400;
+    private static final int PAYMENTS_PER_ROUND = 200;
     private static final long SUSPENSE_ACCOUNT = 999;
+    private static final byte[] NO_MEMO = {};
     private static final String CURRENCY = "EUR";
     private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5);
     private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private final SplittableRandom random = new SplittableRandom(1);
     private final Workload workload = Workload.parse(
-            "{\"name\": \"cards\", \"accounts\": %d, \"idempotencyKeys\": \"random\", \"cardShare\": 0.9}".formatted(ACCOUNT_COUNT));
+            "{\"name\": \"cards\", \"accounts\": %d, \"idempotencyKeys\": \"random\", \"cardShare\": 0.9}"
+                    .formatted(ACCOUNT_COUNT));
     private final TransferFactory transfers = new TransferFactory(workload, 0, random);
-    private final CardPayments cards = new CardPayments(workload, transfers, random, CardRecoveryTest::createKey, CURRENCY);
+    private final CardPayments cards =
+            new CardPayments(workload, transfers, random, CardRecoveryTest::createKey, CURRENCY);
 
     /** The issuer's own records. */
     private final Queue<Answered> answeredRequests = new ConcurrentLinkedQueue<>();
@@ -90,7 +98,8 @@ class CardRecoveryTest {
 
     private record Answered(String idempotencyKey, Transfer transfer, Outcome outcome) {
         boolean isPosted() {
-            return outcome instanceof Committed committed && LedgerResult.decode(committed.result()).isPosted();
+            return outcome instanceof Committed committed
+                    && LedgerResult.decode(committed.result()).isPosted();
         }
 
         long getOffset() {
@@ -99,8 +108,13 @@ class CardRecoveryTest {
     }
 
     @BeforeEach
-    void sendFirstHalf() throws IOException {
-        cluster = EmbeddedCluster.builder().nodes(5).replicas(3).shards(5).stateMachine("ledger").start();
+    void sendFirstRound() throws IOException {
+        cluster = EmbeddedCluster.builder()
+                .nodes(5)
+                .replicas(3)
+                .shards(5)
+                .stateMachine("ledger")
+                .start();
         transport = connectTransport();
         KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
         LongStream.rangeClosed(1, ACCOUNT_COUNT)
@@ -119,11 +133,12 @@ class CardRecoveryTest {
     @Test
     void survivesARestoreOfABackupUnderLoad(@TempDir Path directory) throws Exception {
         CompletableFuture<?> concurrentPayments = sendPayments();
-        try (OnlineBackup backup = new OnlineBackup(transport.getMetadata(), transport::call, directory, BackupOptions.DEFAULT)) {
+        try (OnlineBackup backup =
+                new OnlineBackup(transport.getMetadata(), transport::call, directory, BackupOptions.DEFAULT)) {
             backup.awaitManifest();
         }
         concurrentPayments.join();
-        finishSecondHalf();
+        sendLastRound();
         for (int nodeId : NODE_IDS) {
             cluster.crashNode(nodeId);
             cluster.wipeNode(nodeId);
@@ -144,17 +159,18 @@ class CardRecoveryTest {
         CompletableFuture<?> concurrentPayments = sendPayments();
         cluster.crashNode(placement.get(2));
         concurrentPayments.join();
-        finishSecondHalf();
+        sendLastRound();
         lostIds.forEach(cluster::crashNode);
         cluster.startNode(placement.get(2));
         cluster.recoverUnsafely();
 
-        AuditReport losses = replayAndCheck(NODE_IDS.stream().filter(id -> !lostIds.contains(id)).toList());
+        AuditReport losses = replayAndCheck(
+                NODE_IDS.stream().filter(id -> !lostIds.contains(id)).toList());
 
         assertThat(losses.orphanedCredits()).anyMatch(orphan -> orphan.holdKey() != null);
     }
 
-    private void finishSecondHalf() {
+    private void sendLastRound() {
         sendPayments().join();
         awaitCredits();
         accountsBeforeLoss = readAccounts();
@@ -193,64 +209,118 @@ class CardRecoveryTest {
                 .isInstanceOf(FeedGapException.class)
                 .withMessageContaining("HISTORY_LOST");
         List<String> violations = new ArrayList<>();
-        assertThat(new FeedChecker(transport, feed.findCursor(LedgerFeed.START).join(), violations::add).checkAllBalances())
+        assertThat(new FeedChecker(transport, feed.findCursor(LedgerFeed.START).join(), violations::add)
+                        .checkAllBalances())
                 .isGreaterThan(ACCOUNT_COUNT);
         assertThat(violations).isEmpty();
         return losses;
     }
 
     private boolean hasFoundOrphans(List<Integer> runningIds) {
-        return runningIds.stream()
-                        .flatMap(nodeId -> cluster.getService(nodeId).getStatus().node().replicas().stream())
-                        .filter(replica -> replica.shard() >= 0)
-                        .collect(Collectors.teeing(
-                                Collectors.filtering(replica -> replica.keys().recoveryStage() == RecoveryStage.ORPHANS, Collectors.counting()),
-                                Collectors.filtering(replica -> replica.keys().recoveryStage() == RecoveryStage.REPLAYS, Collectors.counting()),
-                                (searchingCount, readyCount) -> searchingCount == 0 && readyCount > 0));
+        List<NodeStatus> nodes = runningIds.stream()
+                .map(nodeId -> cluster.getService(nodeId).getStatus().node())
+                .toList();
+        ClusterMetadata metadata = nodes.get(0).metadata();
+        Set<Integer> readyShards = nodes.stream()
+                .flatMap(node -> node.replicas().stream())
+                .filter(replica -> replica.keys().recoveryStage() == RecoveryStage.REPLAYS)
+                .map(ReplicaStatus::shard)
+                .collect(Collectors.toSet());
+        return metadata.getLostGeneration(0) > 0
+                && IntStream.range(0, metadata.shardCount())
+                        .allMatch(shard -> metadata.getLostGeneration(shard) == 0 || readyShards.contains(shard));
     }
 
     /** Returns false if the request lacks funds so far. */
     private boolean tryReplay(Answered request, AuditReport losses) {
         Transfer transfer = request.transfer();
         if (!request.isPosted()) {
-            transport.withReplays().resolve(transfer.key(), request.idempotencyKey()).join();
+            transport
+                    .withReplays()
+                    .resolve(transfer.key(), request.idempotencyKey())
+                    .join();
             return true;
         }
         RequestId id = request.outcome().requestId();
         LedgerOperation operation = LedgerOperation.decode(transfer.payload());
-        List<OrphanedCredit> orphans = losses.orphanedCredits().stream()
-                .filter(orphan -> id.equals(orphan.transferRequestId()))
-                .toList();
-        if (orphans.isEmpty()) {
-            return tryPost(request.idempotencyKey(), operation, LedgerOperation.decodeMemo(transfer.payload()));
+        if (losses.orphanedCredits().stream().anyMatch(orphan -> id.equals(orphan.transferRequestId()))) {
+            repairPayment(id, operation, losses);
+            return true;
         }
-        for (OrphanedCredit orphan : orphans) {
-            List<Leg> legs = List.of(new Leg(SUSPENSE_ACCOUNT, orphan.amount()));
-            String holdKey = orphan.equals(orphans.get(0)) ? orphan.holdKey() : null;
-            LedgerOperation missingDebit = holdKey == null
-                    ? LedgerOperation.createTransfer(orphan.debitAccount(), legs, orphan.currency())
-                    : new LedgerOperation.Capture(orphan.debitAccount(), holdKey, legs, orphan.currency());
-            if (!tryPost(orphan.requestId().toString(), missingDebit, new byte[0])) {
-                return false;
+        byte[] memo = LedgerOperation.decodeMemo(transfer.payload());
+        if (!tryPost(request.idempotencyKey(), operation, memo, "lacks amount")) {
+            return false;
+        }
+        if (operation instanceof LedgerOperation.Hold && !wasEnded(request.idempotencyKey())) {
+            // It may have expired, and a closed shard expires none.
+            LedgerOperation expiry =
+                    new LedgerOperation.VoidHold(operation.getKeyAccount(), request.idempotencyKey(), null);
+            tryPost("expiry:" + request.idempotencyKey(), expiry, NO_MEMO, "has no open hold");
+        }
+        return true;
+    }
+
+    private boolean wasEnded(String holdKey) {
+        return answeredRequests.stream()
+                .filter(Answered::isPosted)
+                .map(request -> LedgerOperation.decode(request.transfer().payload()))
+                .anyMatch(operation -> operation instanceof LedgerOperation.Capture capture
+                        ? capture.holdKey().equals(holdKey)
+                        : operation instanceof LedgerOperation.VoidHold voidHold
+                                && voidHold.holdKey().equals(holdKey));
+    }
+
+    /** A capture may exceed what is available, so its repairs need a higher overdraft limit. */
+    private void repairPayment(RequestId id, LedgerOperation payment, AuditReport losses) {
+        long payer = payment.getKeyAccount();
+        String currency = payment.currency();
+        long limit = new KeyedLedgerClient(transport)
+                .getAccount(payer, currency)
+                .join()
+                .overdraftLimit();
+        post("raise:" + id, new LedgerOperation.AccountSettings(payer, Long.MAX_VALUE, null, currency));
+        boolean isHoldOpen = payment instanceof LedgerOperation.Capture;
+        for (OrphanedCredit orphan : losses.orphanedCredits()) {
+            if (id.equals(orphan.transferRequestId())) {
+                List<Leg> legs = List.of(new Leg(SUSPENSE_ACCOUNT, orphan.amount()));
+                post(
+                        orphan.requestId().toString(),
+                        isHoldOpen
+                                ? new LedgerOperation.Capture(payer, orphan.holdKey(), legs, currency)
+                                : LedgerOperation.createTransfer(payer, legs, currency));
+                isHoldOpen = false;
             }
         }
-        return losses.missingLegs().stream()
+        losses.missingLegs().stream()
                 .filter(leg -> id.equals(leg.transferRequestId()))
-                .allMatch(leg -> tryPost(leg.repairKey(), createRepair(leg, operation), new byte[0]));
+                .forEach(leg -> post(leg.repairKey(), createRepair(leg, payment)));
+        post("lower:" + id, new LedgerOperation.AccountSettings(payer, limit, null, currency));
     }
 
     private static LedgerOperation createRepair(MissingLeg leg, LedgerOperation payment) {
         return LedgerOperation.createTransfer(
-                leg.debitAccount(), List.of(((LedgerOperation.Payment) payment).legs().get(leg.legIndex())), leg.currency());
+                leg.debitAccount(),
+                List.of(((LedgerOperation.Payment) payment).legs().get(leg.legIndex())),
+                leg.currency());
     }
 
-    private boolean tryPost(String idempotencyKey, LedgerOperation operation, byte[] memo) {
+    private void post(String idempotencyKey, LedgerOperation operation) {
+        post(idempotencyKey, operation, NO_MEMO);
+    }
+
+    private void post(String idempotencyKey, LedgerOperation operation, byte[] memo) {
+        assertThat(Futures.await(new KeyedLedgerClient(transport.withReplays()).post(idempotencyKey, operation, memo)))
+                .isInstanceOf(LedgerOutcome.Posted.class);
+    }
+
+    /** Returns false if the replay is refused with {@code refusal}, which settles nothing. */
+    private boolean tryPost(String idempotencyKey, LedgerOperation operation, byte[] memo, String refusal) {
         try {
-            assertThat(Futures.await(new KeyedLedgerClient(transport.withReplays()).post(idempotencyKey, operation, memo)))
-                    .isInstanceOf(LedgerOutcome.Posted.class);
+            post(idempotencyKey, operation, memo);
             return true;
         } catch (FencelogException e) {
-            if (e.getCode() == ErrorCode.INVALID_REQUEST && String.valueOf(e.getMessage()).contains("lacks amount")) {
+            if (e.getCode() == ErrorCode.INVALID_REQUEST
+                    && String.valueOf(e.getMessage()).contains(refusal)) {
                 return false;
             }
             throw e;
@@ -259,14 +329,15 @@ class CardRecoveryTest {
 
     private CompletableFuture<?> sendPayments() {
         return sendSteps(Stream.generate(() -> cards.drawSteps(transfers.createScheduled(0, 0)))
-                .limit(PAYMENTS_PER_HALF / 2)
+                .limit(PAYMENTS_PER_ROUND)
                 .flatMap(List::stream)
                 .toList());
     }
 
     private CompletableFuture<?> sendSteps(List<Transfer> steps) {
         return Futures.collectResults(steps.stream()
-                .map(step -> sendStep(step, Objects.requireNonNullElseGet(step.findHoldKey(), CardRecoveryTest::createKey)))
+                .map(step ->
+                        sendStep(step, Objects.requireNonNullElseGet(step.findHoldKey(), CardRecoveryTest::createKey)))
                 .toList());
     }
 
@@ -274,7 +345,8 @@ class CardRecoveryTest {
         return transport.append(step.key(), step.payload(), idempotencyKey).thenCompose(outcome -> {
             assertThat(outcome).isNotInstanceOf(Unknown.class);
             answeredRequests.add(new Answered(idempotencyKey, step, outcome));
-            return sendSteps(step.card() == null ? List.of() : step.card().followUps()).thenApply(unused -> true);
+            return sendSteps(step.card() == null ? List.of() : step.card().followUps())
+                    .thenApply(unused -> true);
         });
     }
 
@@ -283,18 +355,24 @@ class CardRecoveryTest {
         KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
         return LongStream.rangeClosed(1, ACCOUNT_COUNT)
                 .boxed()
-                .flatMap(account -> Arrays.asList(null, CURRENCY).stream().map(currency -> ledger.getAccount(account, currency).join()))
+                .flatMap(account -> Arrays.asList(null, CURRENCY).stream()
+                        .map(currency -> ledger.getAccount(account, currency).join()))
                 .map(state -> new AccountState(state.balance(), 0, 0, state.overdraftLimit(), state.frozen()))
                 .toList();
     }
 
     private AuditReport awaitCredits() {
-        return Polling.awaitValue(TIMEOUT, () -> "every credit", () -> Optional.of(LedgerAudit.run(transport).join())
-                .filter(report -> report.uncreditedCount() == 0));
+        return Polling.awaitValue(
+                TIMEOUT,
+                () -> "every credit",
+                () -> Optional.of(LedgerAudit.run(transport).join()).filter(report -> report.uncreditedCount() == 0));
     }
 
     private FencelogTransport connectTransport() {
-        return FencelogClient.builder().servers(cluster.getServers()).deadline(TIMEOUT).connectTransport();
+        return FencelogClient.builder()
+                .servers(cluster.getServers())
+                .deadline(TIMEOUT)
+                .connectTransport();
     }
 
     private static String createKey() {

@@ -176,12 +176,12 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
             default -> null;
         };
         if (refusal != null) {
-            throw new IllegalArgumentException(
-                    "account=%d %s, then repeat this replay".formatted(account, describeRemedy(refusal, amount)));
+            throw new IllegalArgumentException("account=%d %s, then repeat this replay"
+                    .formatted(account, describeRemedy(refusal, amount, book.heldAmounts.get(account))));
         }
     }
 
-    private String describeRemedy(LedgerStatus refusal, long amount) {
+    private String describeRemedy(LedgerStatus refusal, long amount, long heldAmount) {
         if (refusal == LedgerStatus.ACCOUNT_FROZEN) {
             return "is frozen; replay the request that unfroze it";
         }
@@ -193,7 +193,8 @@ public final class LedgerStateMachine implements StateMachine, MigrationHooks {
                 + (state.credits != null && state.credits.hasMissingCredits()
                         ? ", and shard=" + state.shard
                                 + " has missing credits; post those that `fencelog ledger audit` lists"
-                        : "; replay the request that funded it, which may have had no answer");
+                        : "; replay the request that funded it, which may have had no answer")
+                + (heldAmount == 0 ? "" : ", or void any hold in its held=" + heldAmount + " that had expired");
     }
 
     @Override

@@ -57,10 +57,13 @@ final class CardChecks {
         checkHoldsEnd();
         if (feed != null) {
             context.reportProgress(String.format(
-                    Locale.ROOT, "checked the feed, and the statements and holds of %,d balances", feed.checkAllBalances()));
+                    Locale.ROOT,
+                    "checked the feed, and the statements and holds of %,d balances",
+                    feed.checkAllBalances()));
         }
         listCurrencyAccounts().forEach(account -> {
-            long balance = Futures.await(LedgerClient.getAccount(context.controlTransport, account, context.cardCurrency))
+            long balance = Futures.await(
+                            LedgerClient.getAccount(context.controlTransport, account, context.cardCurrency))
                     .balance();
             context.recorder.recordEvent(
                     new Event.FinalCurrencyBalance(getShard(account), account, context.cardCurrency, balance));
@@ -73,8 +76,10 @@ final class CardChecks {
                 LongStream.of(context.selectCheckedAccounts()).boxed().toList());
         Polling.pollCondition(
                 () -> {
-                    accounts.removeIf(account ->
-                            Futures.await(LedgerClient.getAccount(context.controlTransport, account, null)).held() == 0);
+                    accounts.removeIf(
+                            account -> Futures.await(LedgerClient.getAccount(context.controlTransport, account, null))
+                                            .held()
+                                    == 0);
                     return accounts.isEmpty();
                 },
                 Duration.ofMillis(2 * CardPayments.MAX_TIMEOUT_MILLIS));

@@ -1,6 +1,5 @@
 package io.fencelog.harness.bench;
 
-import io.fencelog.harness.bench.workload.CardPayments;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +18,7 @@ import io.fencelog.harness.bench.report.BenchResult;
 import io.fencelog.harness.bench.report.HtmlReport;
 import io.fencelog.harness.bench.report.ResultMerger;
 import io.fencelog.harness.bench.report.TimeBreakdown;
+import io.fencelog.harness.bench.workload.CardPayments;
 import io.fencelog.harness.bench.workload.Fault;
 import io.fencelog.harness.bench.workload.FaultTarget;
 import io.fencelog.harness.bench.workload.GeneratorShare;
@@ -89,7 +89,8 @@ class BenchRunTest {
         assertThat(result.isPassed()).as(result.formatSummary()).isTrue();
         assertThat(result.check().balances()).isEqualTo(100 + CardPayments.CURRENCY_ACCOUNT_COUNT);
         assertThat(result.check().credits()).isPositive();
-        assertThat(progress).anyMatch(line -> line.matches("checked the feed, and the statements and holds of [1-9]\\d+ balances"));
+        assertThat(progress)
+                .anyMatch(line -> line.matches("checked the feed, and the statements and holds of [1-9]\\d+ balances"));
     }
 
     @Test

@@ -1,6 +1,5 @@
 package io.fencelog.harness.bench.context;
 
-import java.util.Locale;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.checker.SampleChecker;
 import io.fencelog.checker.history.HistoryFileWriter;
@@ -12,6 +11,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +40,8 @@ public final class RunContext implements AutoCloseable {
     public final Recorder recorder;
 
     /** New for each run, so that card payments find no balance or settings in it. */
-    public final String cardCurrency = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX).toUpperCase(Locale.ROOT);
+    public final String cardCurrency =
+            Long.toString(System.currentTimeMillis(), Character.MAX_RADIX).toUpperCase(Locale.ROOT);
 
     /** Null unless the options select the sample check. */
     public final @Nullable SampleChecker sampleChecker;

@@ -39,7 +39,7 @@ public final class FeedChecker {
     private static final int MAX_BALANCE_COUNT = 20_000;
 
     private static final Duration WAIT = Duration.ofMillis(200);
-    private static final Duration CALL_TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration EXPIRY_TIMEOUT = Duration.ofSeconds(30);
 
     private final LogOperations log;

@@ -214,7 +214,7 @@ public final class LoadGenerator {
                 factory,
                 random,
                 () -> workload.clients().idempotencyKeys().createKey(context.options.clientIdPrefix()),
- context.cardCurrency);
+                context.cardCurrency);
         return (second, intendedMicros) -> {
             for (Transfer transfer : cards.drawSteps(factory.createScheduled(second, intendedMicros))) {
                 transfer.writeGenerator(context.options.getShare());

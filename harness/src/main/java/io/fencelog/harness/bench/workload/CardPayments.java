@@ -54,23 +54,26 @@ public final class CardPayments {
         long account = 1 + (transfer.debitAccount() - 1) % CURRENCY_ACCOUNT_COUNT;
         int percentile = random.nextInt(100);
         if (percentile < 20) {
-            return List.of(createStep(
-                    transfer, new LedgerOperation.Deposit(account, transfer.amount(), namedCurrency), null));
+            return List.of(
+                    createStep(transfer, new LedgerOperation.Deposit(account, transfer.amount(), namedCurrency), null));
         }
         if (percentile < 25) {
             return List.of(createSettings(transfer, account, transfer.amount(), null));
         }
         if (percentile < 30) {
-            return List.of(createSettings(transfer, account, null, true, createSettings(transfer, account, null, false)));
+            return List.of(
+                    createSettings(transfer, account, null, true, createSettings(transfer, account, null, false)));
         }
-        return drawPayment(transfer, account, 1 + (transfer.creditAccount() - 1) % CURRENCY_ACCOUNT_COUNT, namedCurrency);
+        return drawPayment(
+                transfer, account, 1 + (transfer.creditAccount() - 1) % CURRENCY_ACCOUNT_COUNT, namedCurrency);
     }
 
     private List<Transfer> drawPayment(Transfer transfer, long payer, long payee, @Nullable String currency) {
         List<Leg> legs = List.of(new Leg(payee, transfer.amount()), new Leg(FEE_ACCOUNT, FEE));
         int percentile = random.nextInt(100);
         if (percentile < 5) {
-            return List.of(createStep(transfer, new LedgerOperation.Withdrawal(payer, transfer.amount(), currency), null));
+            return List.of(
+                    createStep(transfer, new LedgerOperation.Withdrawal(payer, transfer.amount(), currency), null));
         }
         if (percentile < 15) {
             return List.of(createStep(transfer, LedgerOperation.createTransfer(payer, legs, currency), null));
@@ -79,7 +82,9 @@ public final class CardPayments {
         long heldAmount = transfer.amount() + FEE + HOLD_MARGIN;
         if (percentile < 20) {
             return List.of(createStep(
-                    transfer, new LedgerOperation.Hold(payer, heldAmount, ABANDONED_TIMEOUT_MILLIS, currency), holdKey));
+                    transfer,
+                    new LedgerOperation.Hold(payer, heldAmount, ABANDONED_TIMEOUT_MILLIS, currency),
+                    holdKey));
         }
         LedgerOperation hold = new LedgerOperation.Hold(payer, heldAmount, MAX_TIMEOUT_MILLIS, currency);
         Transfer reversal = createStep(transfer, new LedgerOperation.VoidHold(payer, holdKey, null), null);
@@ -96,9 +101,16 @@ public final class CardPayments {
     }
 
     private Transfer createSettings(
-            Transfer transfer, long account, @Nullable Long overdraftLimit, @Nullable Boolean frozen, Transfer... followUps) {
+            Transfer transfer,
+            long account,
+            @Nullable Long overdraftLimit,
+            @Nullable Boolean frozen,
+            Transfer... followUps) {
         return createStep(
-                transfer, new LedgerOperation.AccountSettings(account, overdraftLimit, frozen, namedCurrency), null, followUps);
+                transfer,
+                new LedgerOperation.AccountSettings(account, overdraftLimit, frozen, namedCurrency),
+                null,
+                followUps);
     }
 
     private Transfer createStep(
