@@ -22,6 +22,7 @@
     <module>simulator</module>
     <module>harness</module>
     <module>cli</module>
+    <module>kafka-connect</module>
     <module>examples</module>
   </modules>
 
