@@ -69,7 +69,7 @@ public sealed interface Request
      * Reads the records at {@code offsets} with their links, and then follows the chain {@code chainId} from the last one until it has
      * {@code maxRecords}; answered with a {@link RecordSelection.Page}. The read is linearizable.
      *
-     * @param offsets little-endian int64 values
+     * @param offsets little-endian int64 values, ascending
      * @param maxPayloadBytes longer payloads are truncated
      */
     record ReadRecords(byte[] offsets, long chainId, int maxRecords, int maxPayloadBytes) implements Request {
@@ -86,6 +86,11 @@ public sealed interface Request
         public void checkFields() {
             Limits.checkRange("offsets length", offsets.length, Long.BYTES, (long) MAX_RECORDS * Long.BYTES);
             Limits.checkRange("offsets length modulo 8", offsets.length % Long.BYTES, 0, 0);
+            // Otherwise one call could make the reader decode the same entries a thousand times.
+            for (int index = Long.BYTES; index < offsets.length; index += Long.BYTES) {
+                long previousOffset = LittleEndian.getLong(offsets, index - Long.BYTES);
+                Limits.checkRange("offset", LittleEndian.getLong(offsets, index), previousOffset, Long.MAX_VALUE);
+            }
             Limits.checkRange("maxRecords", maxRecords, 1, MAX_RECORDS);
             Limits.checkRange("maxPayloadBytes", maxPayloadBytes, 0, MAX_PAYLOAD_BYTES);
         }
