@@ -10,6 +10,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Spellings of an idempotency key](key-spellings.md)
 - [A keyed append names its sender](keyed-sender.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
+- [Keys that expire by `createdAtMillis`](key-times.md)
+- [What the key index costs per key](key-index-cost.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)
@@ -63,6 +65,7 @@ Each entry records one design decision: the problem, the options with their numb
 ## Ledger and messages between shards
 
 - [Messages between shards](messages.md)
+- [A cheaper path for credits, and waits that follow the distance](credit-path.md)
 - [Bounding the messages of one entry](message-fan-out.md)
 - [Credits as messages, and an exact audit](ledger-credits.md)
 - [Posting cross-shard credits](ledger-relay.md)
@@ -93,6 +96,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [More threads for one node](threads.md)
 - [Periodic work on the event loop](loop-stalls.md)
 - [The cost of many shards](idle-shards.md)
+- [The state of an idle shard](idle-state.md)
 - [Sockets, TLS and decoding on I/O threads](io-threads.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)

@@ -2,6 +2,7 @@ package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyCursor;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyTimes;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts of one replica's idempotency keys. The log gives each key an ordinal, and a snapshot holds only their count.
@@ -35,7 +37,6 @@ public final class KeyIndex {
     private boolean isRestored = true;
     private long keyCount;
     private long snapshotKeyCount;
-    private long horizonMillis;
 
     /** Not 0 while a run or a job of {@link #storeKeysAhead} may exist. */
     private long aheadEndOrdinal;
@@ -44,6 +45,10 @@ public final class KeyIndex {
     private List<KeyCursor> gaps = List.of();
 
     private long gapsVersion;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchKeys}. */
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
 
     /** The resources that an index uses. */
     public record Usage(int runCount, long diskBytes, long memoryBytes) {}
@@ -77,8 +82,19 @@ public final class KeyIndex {
 
     /** Adds the key with the next ordinal. Every later lookup finds it. */
     public void addKey(KeyId id, KeyLookup.Settled verdict) {
+        addEntry(KeyEntries.encodeEntry(id, verdict), 0);
+    }
+
+    /** As {@link #addKey}, for each key of {@code buffer}. */
+    public void addKeys(KeyBuffer buffer) {
+        for (int index = 0; index < buffer.length; index += KeyEntries.getLength(buffer.entries, index)) {
+            addEntry(buffer.entries, index);
+        }
+    }
+
+    private void addEntry(byte[] entries, int index) {
         deleteKeysAhead();
-        if (!tables.addEntry(keyCount++, id, verdict)) {
+        if (!tables.addEntry(keyCount++, entries, index)) {
             return;
         }
         if (!isReplaying) {
@@ -129,7 +145,12 @@ public final class KeyIndex {
 
     /** Takes an applied horizon, below which keys may be dropped. */
     public void setHorizonMillis(long newHorizonMillis) {
-        horizonMillis = newHorizonMillis;
+        runs.horizonMillis = newHorizonMillis;
+    }
+
+    /** Returns the time below which an entry may be missing. After a restore, that of a run can exceed the applied horizon. */
+    public long getHorizonMillis() {
+        return Math.max(runs.horizonMillis, runs.getSearchView().horizonMillis);
     }
 
     /** Sets whether a leader has restored the abandoned keys that the stored entries show. */
@@ -142,29 +163,57 @@ public final class KeyIndex {
         return !isRestored && hasAbandonedKeys();
     }
 
-    /**
-     * Answers for the keys that were added before this call. {@code callback} runs at once unless a file must be read. Such
-     * lookups are batched, and start with {@link KeyIndexes#startSearches} at the latest.
-     */
+    /** As {@link #lookUpKey(long, long, long, KeyLookup.Listener, int)}. {@code callback} runs at once unless a file must be read. */
     public void lookUpKey(KeyId id, Consumer<KeyLookup> callback) {
+        KeyLookup answer =
+                lookUpKey(id.timeMillis(), id.highBits(), id.lowBits(), (tag, lookup) -> callback.accept(lookup), 0);
+        if (answer != null) {
+            callback.accept(answer);
+        }
+    }
+
+    /**
+     * Answers for the keys that were added before this call, given the components of a {@link KeyId}. An entry that
+     * {@linkplain KeyLookup.Settled#isExpired has expired} counts as absent.
+     *
+     * @return null if a file must be read, in which case {@code listener} later receives {@code tag} and the answer. Such lookups
+     *     are batched, and start with {@link KeyIndexes#startSearches} at the latest
+     */
+    public @Nullable KeyLookup lookUpKey(
+            long timeMillis, long highBits, long lowBits, KeyLookup.Listener listener, int tag) {
+        byte[] id = node.lookupId;
+        KeyEntries.putId(id, 0, timeMillis, highBits, lowBits);
         SearchView view = runs.getSearchView();
         boolean passesMemoryFilter = view.passesMemoryFilter(id);
         KeyLookup verdict = tables.findVerdict(id);
         if (verdict != null) {
-            callback.accept(verdict);
-            return;
+            return verdict;
         }
         KeyLookup fallback = getGaps().isEmpty() ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
         runs.recordSearch();
-        if (id.isExpired(view.horizonMillis)) {
+        if (KeyTimes.isExpired(timeMillis, view.horizonMillis)) {
             fallback = KeyLookup.Missing.EXPIRED;
         } else if (!isRestored && view.lacksKeys) {
             fallback = KeyLookup.Missing.UNKNOWN;
         }
-        if (view.needsRead(id, passesMemoryFilter)) {
-            node.searcher.addSearch(view, id, passesMemoryFilter, fallback, callback);
-        } else {
-            callback.accept(fallback);
+        if (!view.needsRead(timeMillis, passesMemoryFilter)) {
+            return fallback;
+        }
+        node.searcher.addSearch(new RunSearch(view, id.clone(), passesMemoryFilter, fallback, listener, tag));
+        return null;
+    }
+
+    /** Loads the memory that the lookups of {@code ids} will test. Their cache misses, which are most of their time, then overlap. */
+    public void prefetchKeys(@Nullable KeyId[] ids) {
+        SearchView view = runs.getSearchView();
+        for (KeyId id : ids) {
+            prefetchedSum += id == null ? 0 : view.prefetchBlock(id.highBits());
+        }
+        for (KeyId id : ids) {
+            if (id != null) {
+                KeyEntries.putId(node.lookupId, 0, id.timeMillis(), id.highBits(), id.lowBits());
+                prefetchedSum += tables.prefetchSlot(node.lookupId);
+            }
         }
     }
 
@@ -270,14 +319,10 @@ public final class KeyIndex {
         runs.close();
     }
 
-    long getHorizonMillis() {
-        return horizonMillis;
-    }
-
     /** Expiry keeps a run's ordinals, so unlike a merge it need not wait for a snapshot, which a full shard may never take. */
     List<KeyRun> selectMergeSources() {
         for (KeyRun run : runs.getRuns()) {
-            if (RunMerge.isExpiryDue(run, horizonMillis, node.isDiskFull(), node.getFreeBytes())) {
+            if (RunMerge.isExpiryDue(run, runs.horizonMillis, node.isDiskFull(), node.getFreeBytes())) {
                 return List.of(run);
             }
         }
@@ -289,9 +334,11 @@ public final class KeyIndex {
         List<KeyRun> sources = RunMerge.selectSources(runs.getRuns(), snapshotKeyCount, maxTimedBytes);
         // One source without a filter would leave the whole result without one.
         long uncoveredCount = sources.stream()
-                .filter(run -> run.footer.entryCount() > 0 && runs.filters.getCoverage(run) == Coverage.NONE)
+                .filter(run -> run.footer.entryCount() > 0
+                        && runs.filters.getCoverage(run).isNone())
                 .count();
-        boolean hasCoveredSource = sources.stream().anyMatch(run -> runs.filters.getCoverage(run) != Coverage.NONE);
+        boolean hasCoveredSource =
+                sources.stream().anyMatch(run -> !runs.filters.getCoverage(run).isNone());
         return uncoveredCount > 0 && hasCoveredSource ? List.of() : sources;
     }
 

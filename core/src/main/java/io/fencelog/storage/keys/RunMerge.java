@@ -1,19 +1,19 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.protocol.KeyId;
+import io.fencelog.raft.BinarySearch;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /** Merges adjacent runs without their expired entries. After construction, snapshot writer only. */
 final class RunMerge implements RunJob.Step {
-    private static final int MAX_SOURCES = 16;
+    /** A merge makes the largest of its sources at least this many times as large, which bounds the rewrites of each key. */
+    private static final int MIN_GROWTH = 7;
 
-    /** A run is rewritten once its successors are this many times as large, so each rewrite quadruples a key's run. */
-    private static final int SIZE_RATIO = 3;
+    /** The same for a merge with the most sources. Runs of very different sizes would otherwise accumulate. */
+    private static final int MIN_GROWTH_AT_MAX_SOURCES = 3;
 
     private static final double MIN_EXPIRED_SHARE = 0.5;
     private static final double MIN_EXPIRED_SHARE_ON_FULL_DISK = 0.05;
@@ -24,15 +24,17 @@ final class RunMerge implements RunJob.Step {
     private final StorageContext context;
     private final RunSet runs;
     private final long horizonMillis;
-    private final Queue<KeyRun> unopenedSources;
-    private final Queue<RunCursor> sources = new PriorityQueue<>(RunMerge::compareSources);
+    private final List<KeyRun> sources;
+    private @Nullable MergeCursor cursor;
 
     RunMerge(StorageContext context, RunSet runs, List<KeyRun> sources, long horizonMillis) {
         this.context = context;
         this.runs = runs;
-        this.horizonMillis = horizonMillis;
+        // After a restore, a source may lack keys above the applied horizon.
+        this.horizonMillis =
+                sources.stream().mapToLong(run -> run.footer.horizonMillis()).reduce(horizonMillis, Math::max);
         isExpiry = sources.size() == 1;
-        unopenedSources = new ArrayDeque<>(sources);
+        this.sources = sources;
     }
 
     /**
@@ -45,7 +47,7 @@ final class RunMerge implements RunJob.Step {
             long totalBytes = 0;
             long largestBytes = 0;
             int end = first;
-            for (int last = first; last < Math.min(runs.size(), first + MAX_SOURCES); last++) {
+            for (int last = first; last < Math.min(runs.size(), first + MergeCursor.MAX_SOURCES); last++) {
                 KeyRun run = runs.get(last);
                 if (run.endOrdinal > endOrdinal
                         || (last > first && run.fromOrdinal > runs.get(last - 1).endOrdinal)
@@ -54,7 +56,8 @@ final class RunMerge implements RunJob.Step {
                 }
                 totalBytes += run.getFileBytes();
                 largestBytes = Math.max(largestBytes, run.getFileBytes());
-                end = totalBytes - largestBytes >= SIZE_RATIO * largestBytes ? last + 1 : end;
+                int minGrowth = last + 1 - first == MergeCursor.MAX_SOURCES ? MIN_GROWTH_AT_MAX_SOURCES : MIN_GROWTH;
+                end = totalBytes >= minGrowth * largestBytes ? last + 1 : end;
             }
             if (end > first) {
                 return List.copyOf(runs.subList(first, end));
@@ -66,19 +69,23 @@ final class RunMerge implements RunJob.Step {
     @Override
     public boolean addEntries(RunWriter writer) throws IOException {
         writer.raiseHorizon(horizonMillis);
-        if (unopenedSources.stream().anyMatch(KeyRun::lacksKeys)) {
+        if (sources.stream().anyMatch(KeyRun::lacksKeys)) {
             writer.markAbandonedKeys();
         }
-        while (!unopenedSources.isEmpty()) {
-            enqueueSource(new RunCursor(context.disk, runs, unopenedSources.remove()));
+        if (cursor == null) {
+            cursor = new MergeCursor(sources.stream()
+                    .map(run -> new RunCursor(context.disk, runs, run))
+                    .toList());
         }
-        for (int bytes = 0; bytes < context.options.ioBytes() && !sources.isEmpty(); ) {
-            RunCursor source = sources.remove();
+        for (int bytes = 0; bytes < context.options.ioBytes(); ) {
+            RunCursor source = cursor.nextEntry();
+            if (source == null) {
+                return true;
+            }
             writer.addEntry(source.entries, source.index);
             bytes += source.getLength();
-            enqueueSource(source);
         }
-        return sources.isEmpty();
+        return false;
     }
 
     /** Returns whether enough of {@code run} has expired, and a copy of the rest fits in {@code freeBytes}. */
@@ -90,12 +97,18 @@ final class RunMerge implements RunJob.Step {
 
     /** Returns the free space with which {@link #isExpiryDue} holds once every time in {@code run} has expired, or 0. */
     static long computeExpiryBytes(KeyRun run) {
-        double timedShare =
-                run.footer.untimedCount() == 0 ? 1 : computeExpiredShare(run, run.footer.maxTimeMillis() + 1);
+        long lastHorizonMillis =
+                run.footer.expiryQuantiles().length > 0 ? KeyEntries.NO_EXPIRY : run.footer.maxTimeMillis() + 1;
+        double timedShare = run.footer.untimedCount() == 0 ? 1 : computeExpiredShare(run, lastHorizonMillis);
         return timedShare < MIN_EXPIRED_SHARE_ON_FULL_DISK ? 0 : (long) ((1 - timedShare) * run.getFileBytes());
     }
 
     private static double computeExpiredShare(KeyRun run, long horizonMillis) {
+        long[] quantiles = run.footer.expiryQuantiles();
+        if (quantiles.length > 0) {
+            return (double) BinarySearch.findFirstIndex(quantiles.length, index -> quantiles[index] >= horizonMillis)
+                    / quantiles.length;
+        }
         if (run.footer.minTimeMillis() >= horizonMillis) {
             return 0;
         }
@@ -103,23 +116,7 @@ final class RunMerge implements RunJob.Step {
         return (double) expiredGroupCount / run.footer.groupCount();
     }
 
-    /** An abandoned key may be settled again. The writer then keeps its later entry, which lookups have found so far. */
-    private static int compareSources(RunCursor left, RunCursor right) {
-        int order = KeyEntries.compareIds(left.entries, left.index, right.entries, right.index);
-        return order != 0
-                ? order
-                : Long.compare(
-                        KeyEntries.getOrdinal(right.entries, right.index),
-                        KeyEntries.getOrdinal(left.entries, left.index));
-    }
-
     private static int findGroupAt(KeyRun run, long timeMillis) {
         return run.groups.estimateGroupsBelow(KeyEntries.encodeId(new KeyId(timeMillis, 0, 0)));
-    }
-
-    private void enqueueSource(RunCursor source) throws IOException {
-        if (source.advance()) {
-            sources.add(source);
-        }
     }
 }
