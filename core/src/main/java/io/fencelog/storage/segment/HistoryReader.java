@@ -6,6 +6,7 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.disk.FileSource;
+import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.DiskWork;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
@@ -16,6 +17,9 @@ import java.util.function.Consumer;
 
 /** Runs reads of one replica's history on the reader. {@code ShardStore} documents them. Event loop only. */
 public final class HistoryReader {
+    /** So few blocks cost no more than a verdict lookup. A statement needs such a read on many shards, and scans take turns. */
+    private static final int MAX_UNSCHEDULED_RECORDS = 4;
+
     private final SegmentResources resources;
     private final StorageContext context;
     private final ReplicaId replica;
@@ -58,12 +62,15 @@ public final class HistoryReader {
     }
 
     public void readRecords(Request.ReadRecords read, long minOffset, Consumer<List<LinkedRecord>> callback) {
-        context.scheduler.submitStep(
-                DiskWork.SCAN,
-                completion -> read(view -> RecordSearch.run(view, read, minOffset), search -> {
-                    completion.accept(search.readBytes());
-                    callback.accept(search.records());
-                }));
+        DiskScheduler.Step step = completion -> read(view -> RecordSearch.run(view, read, minOffset), search -> {
+            completion.accept(search.readBytes());
+            callback.accept(search.records());
+        });
+        if (read.maxRecords() <= MAX_UNSCHEDULED_RECORDS) {
+            step.start(readBytes -> {});
+        } else {
+            context.scheduler.submitStep(DiskWork.SCAN, step);
+        }
     }
 
     public static boolean isFullSequencePage(List<AppliedEntry> entries) {
