@@ -54,6 +54,8 @@ final class EventStructs {
                         "creditAccount",
                         "amount",
                         "timeoutMillis",
+                        "createdAtMillis",
+                        "holdCreatedAtMillis",
                         "overdraftLimit",
                         "pairNumber",
                         "transferOffset")

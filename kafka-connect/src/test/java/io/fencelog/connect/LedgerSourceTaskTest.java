@@ -67,7 +67,10 @@ class LedgerSourceTaskTest {
         LedgerOutcome capture = ledger.captureHold("capture", 1, "hold", List.of(new Leg(4, 9), new Leg(2, 1)), "EUR")
                 .join();
         ledger.postCredit((LedgerOutcome.Posted) capture).join();
-        ledger.voidHold("void", 1, "hold").join();
+        long nowMillis = System.currentTimeMillis();
+        ledger.withCreatedAtMillis(nowMillis)
+                .voidHold("void", 1, "absent", nowMillis)
+                .join();
         ledger.withdraw("cash", 1, 5, null).join();
         transport.append(Accounts.getKey(1), new byte[] {99}, "garbage").join();
 

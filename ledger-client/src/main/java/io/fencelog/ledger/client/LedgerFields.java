@@ -62,6 +62,9 @@ public final class LedgerFields {
         fields.put("timestampMillis", event.record().timestampMillis());
         fields.put("requestId", event.record().requestId().toString());
         putOptional(fields, "idempotencyKey", event.idempotencyKey());
+        if (event.record().createdAtMillis() != 0) {
+            fields.put("createdAtMillis", event.record().createdAtMillis());
+        }
         fields.putAll(decodeRecord(event.record()));
         // Only some credits have it, and idempotencyKey has the same value.
         fields.remove(TRANSFER_KEY_FIELD);

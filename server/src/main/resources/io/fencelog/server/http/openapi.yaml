@@ -1423,6 +1423,7 @@ components:
         timestampMillis: {type: integer, format: int64}
         requestId: {$ref: '#/components/schemas/RequestId'}
         idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey', description: 'For a credit, that of its payment'}
+        createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
         operation: {type: string, enum: [deposit, withdrawal, transfer, credit, hold, capture, void, account_settings], description: Absent if the payload is no operation}
         account: {$ref: '#/components/schemas/Int64'}
         debitAccount: {$ref: '#/components/schemas/Int64'}
