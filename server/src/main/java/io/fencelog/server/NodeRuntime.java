@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.StateMachine;
 import io.fencelog.node.Node;
 import io.fencelog.node.call.Archive;
+import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.enrollment.PeerAdmission;
 import io.fencelog.node.flow.CallLimits;
 import io.fencelog.node.membership.NodeObservation;
@@ -19,7 +20,7 @@ import io.fencelog.replica.core.Tuning;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.Limit;
 import io.fencelog.server.config.NodeConfig;
-import io.fencelog.server.http.MoveGuard;
+import io.fencelog.server.http.ChangeGuard;
 import io.fencelog.server.net.CallAuthorizer;
 import io.fencelog.server.net.ClientTransport;
 import io.fencelog.server.net.ConnectionLimit;
@@ -120,8 +121,8 @@ final class NodeRuntime implements NodeService {
         inProcessCalls = new InProcessCalls(loop, driver, authorizer, config);
     }
 
-    void setMoveGuard(MoveGuard guard) {
-        authorizer.setMoveCheck(guard::findRefusal);
+    void setChangeGuard(ChangeGuard guard) {
+        authorizer.setChangeCheck(guard::findRefusal);
     }
 
     /** Binds both ports. Clients wait in the kernel's backlog until {@link #startNode} is done. */
@@ -244,7 +245,8 @@ final class NodeRuntime implements NodeService {
         int replicaCount = driver.getNode().getReplicas().size();
         loop.scheduleGuarded(
                 this::publishStatus,
-                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount)));
+                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
+                        * (long) ReplicaSet.computeSweepFactor(replicaCount));
         sockets.startAccepting();
     }
 

@@ -5,16 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.fencelog.api.Routing;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
-import io.fencelog.replica.core.ReplicaMetrics;
+import io.fencelog.storage.disk.MemoryDisk;
+import io.fencelog.storage.file.DiskScheduler;
 import java.util.List;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Slow machines and busy shards under a steady load. Each node leads four shards, and answers 500 calls per second. */
-class UnevenLoadScenarioTest extends Scenario {
+class UnevenLoadScenarioTest extends LoadScenario {
     private static final int SHARD_COUNT = 20;
     private static final int REPLY_MICROS = 2000;
     private static final int STEP_MICROS = 5;
@@ -25,18 +24,7 @@ class UnevenLoadScenarioTest extends Scenario {
     /** Uses half of every processor. */
     private static final int SHARD_RATE = 60;
 
-    private OpenLoopLoad load;
-    private BacklogChecker checker;
     private long initialTransferCount;
-
-    @AfterEach
-    void stopLoad() {
-        checker.stop();
-        load.stop();
-        cluster.replyMicros = 0;
-        cluster.stepMicros = 0;
-        simulation.pollUntil("payments-settle", load::isSettled);
-    }
 
     @ParameterizedTest
     @EnumSource(Routing.class)
@@ -127,6 +115,28 @@ class UnevenLoadScenarioTest extends Scenario {
     }
 
     @Test
+    void emptyNodeFetchesMoreSlowlyWhileItsPeersAreSaturated() {
+        long limitBytesPerSecond = 64 << 10;
+        startLoad(Profile.createForBacklogs(SHARD_COUNT).withLogCacheBytes(64 << 10), Routing.LEADER, SHARD_RATE);
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1024);
+        simulation.waitUntil("setting-applied", simulation.operator::isIdle);
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, limitBytesPerSecond);
+        events.runFor(3000);
+        cluster.getNode(5).replaceDirectory(new MemoryDisk());
+        startNodes(List.of(5));
+        DiskScheduler scheduler = cluster.getNode(5).getProcess().storage.getScheduler();
+
+        setAllRates(2 * SHARD_RATE);
+        events.runFor(2000);
+        assertThat(scheduler.getTransferLimit()).isEqualTo(limitBytesPerSecond / 8);
+
+        setAllRates(0);
+        events.runFor(10_000);
+        assertThat(scheduler.getTransferLimit()).isEqualTo(limitBytesPerSecond);
+        simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, 100 * limitBytesPerSecond);
+    }
+
+    @Test
     void zoneThatIsFarFromTheMajorityKeepsItsLeaders() {
         startLoad(Routing.LEADER, 0);
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 0);
@@ -171,7 +181,11 @@ class UnevenLoadScenarioTest extends Scenario {
     }
 
     private void startLoad(Routing routing, int shardRate) {
-        startCluster(Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
+        startLoad(Profile.createForBacklogs(SHARD_COUNT), routing, shardRate);
+    }
+
+    private void startLoad(Profile profile, Routing routing, int shardRate) {
+        startCluster(profile.withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
         events.runFor(3L * simulation.context.profile().tuning().warmUpMillis());
         cluster.stepMicros = STEP_MICROS;
@@ -181,26 +195,5 @@ class UnevenLoadScenarioTest extends Scenario {
         initialTransferCount = countTransfers();
         setAllRates(shardRate);
         events.runFor(1000);
-    }
-
-    private void setAllRates(int shardRate) {
-        IntStream.range(0, SHARD_COUNT).forEach(shard -> load.setRate(shard, shardRate));
-    }
-
-    private void checkNoLeaderMoves(long durationMillis) {
-        long transferCount = countTransfers();
-        events.runFor(durationMillis);
-        assertThat(countTransfers()).isEqualTo(transferCount);
-    }
-
-    private long countTransfers() {
-        return getCount(ReplicaMetrics.Event.ELECTIONS) + getCount(ReplicaMetrics.Event.LEADER_TRANSFERS);
-    }
-
-    private List<Integer> getLedShards(int nodeId) {
-        return IntStream.range(0, SHARD_COUNT)
-                .filter(shard -> cluster.findLeader(shard).orElse(null) == cluster.getNode(nodeId))
-                .boxed()
-                .toList();
     }
 }

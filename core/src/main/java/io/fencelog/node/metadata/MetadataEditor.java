@@ -10,36 +10,36 @@ import io.fencelog.protocol.admin.MetadataChange;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /** Validates one change, and builds the next version of the metadata from a private copy of the current one. */
 final class MetadataEditor {
     private final ClusterMetadata current;
-    private final Set<Integer> retiredNodeIds;
+    private final IntPredicate isRetired;
     private final SortedMap<Integer, NodeInfo> nodes = new TreeMap<>();
     private final SortedMap<Integer, List<Integer>> placement;
     private final SortedMap<String, Long> settings;
+    private String preferredZone;
 
-    MetadataEditor(ClusterMetadata current, Set<Integer> retiredNodeIds) {
+    MetadataEditor(ClusterMetadata current, IntPredicate isRetired) {
         this.current = current;
-        this.retiredNodeIds = retiredNodeIds;
+        this.isRetired = isRetired;
         current.nodes().forEach(node -> nodes.put(node.id(), node));
         placement = new TreeMap<>(current.placement());
         settings = new TreeMap<>(current.settings());
+        preferredZone = current.getPreferredLeaderZone();
     }
 
     /** Returns the next version, or throws {@link IllegalArgumentException} with the reason for refusing. */
     ClusterMetadata applyChange(MetadataChange change) {
-        if (change instanceof MetadataChange.AddNode add) {
-            addNode(add.node());
-            rebalancePlacement();
-        } else if (change instanceof MetadataChange.DrainNode drain) {
-            markDraining(drain.nodeId());
-            rebalancePlacement();
-        } else if (change instanceof MetadataChange.ReplaceNode replace) {
+        if (change instanceof MetadataChange.ReplaceNode replace) {
             replaceNode(replace.oldNodeId(), replace.node());
+            rebalancePlacement();
+        } else if (change instanceof MetadataChange.NodeSetChange nodeChange) {
+            nodeChange.listDrainedIds().forEach(this::markDraining);
+            nodeChange.listAddedNodes().forEach(this::addNode);
             rebalancePlacement();
         } else if (change instanceof MetadataChange.MoveNode move) {
             moveNode(move.node());
@@ -47,6 +47,9 @@ final class MetadataEditor {
             removeNode(remove.nodeId());
         } else if (change instanceof MetadataChange.PreferLeader prefer) {
             preferLeader(prefer.shard(), prefer.nodeId());
+        } else if (change instanceof MetadataChange.PreferLeaderZone prefer) {
+            preferLeaderZone(prefer.zone());
+            rebalancePlacement();
         } else if (change instanceof MetadataChange.Enroll enroll) {
             enrollNodes(enroll);
         } else if (change instanceof MetadataChange.StartGeneration start) {
@@ -124,7 +127,7 @@ final class MetadataEditor {
     }
 
     private void checkNewNode(NodeInfo node) {
-        if (retiredNodeIds.contains(node.id())) {
+        if (isRetired.test(node.id())) {
             throw new IllegalArgumentException(
                     "nodeId=" + node.id() + " belonged to a removed node; choose an unused ID");
         }
@@ -155,6 +158,15 @@ final class MetadataEditor {
         placement.put(shard, List.copyOf(replicas));
     }
 
+    private void preferLeaderZone(String zone) {
+        settings.remove(ClusterMetadata.getPreferredLeaderZoneKey(preferredZone));
+        preferredZone = zone;
+        if (!zone.isEmpty()) {
+            NodeValidator.checkZoneExists(zone, nodes.values());
+            settings.put(ClusterMetadata.getPreferredLeaderZoneKey(zone), 1L);
+        }
+    }
+
     private void setSetting(String key, long value) {
         Setting setting = Setting.fromKey(key);
         setting.checkValue(value);
@@ -166,7 +178,7 @@ final class MetadataEditor {
     }
 
     private void rebalancePlacement() {
-        placement.putAll(Placement.rebalance(placement, current.replicaCount(), nodes.values()));
+        placement.putAll(Placement.rebalance(placement, current.replicaCount(), nodes.values(), preferredZone));
     }
 
     private NodeInfo getNode(int nodeId) {

@@ -3,6 +3,7 @@ package io.fencelog.node.metadata;
 import io.fencelog.api.Limits;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.NodeInfo;
+import io.fencelog.protocol.admin.MetadataChange;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -41,34 +42,62 @@ public final class Placement {
                 replicaCount,
                 stateMachine,
                 sortedNodes,
-                rebalance(emptyPlacement, replicaCount, sortedNodes),
+                rebalance(emptyPlacement, replicaCount, sortedNodes, ""),
                 Collections.emptySortedMap());
+    }
+
+    /** Returns the metadata after {@code change}, or throws {@link IllegalArgumentException} with the reason for refusing it. */
+    public static ClusterMetadata previewChange(ClusterMetadata metadata, MetadataChange change) {
+        return new MetadataEditor(metadata, metadata::isRetired).applyChange(change);
     }
 
     /**
      * Returns one sentence for each machine or zone whose loss would leave shards without a majority. A cluster on a single
-     * machine, or in a single zone, is not reported for that kind of failure domain.
+     * machine, or in a single zone, is not reported for that kind of failure domain. Nodes without a zone beside others are.
      */
     public static List<String> findProblems(ClusterMetadata metadata) {
         boolean hasMachines =
                 metadata.nodes().stream().anyMatch(node -> !node.machine().isEmpty());
         List<String> problems = new ArrayList<>(findDomainProblems(metadata, "zone", NodeInfo::zone));
         problems.addAll(findDomainProblems(metadata, hasMachines ? "machine" : "host", NodeInfo::resolveMachine));
+        Set<Integer> zonelessIds = new TreeSet<>();
+        metadata.nodes().stream().filter(node -> node.zone().isEmpty()).forEach(node -> zonelessIds.add(node.id()));
+        if (!zonelessIds.isEmpty() && zonelessIds.size() < metadata.nodes().size()) {
+            problems.add("nodes " + zonelessIds
+                    + " have no zone, and count as one more zone; replace them with nodes that have one");
+        }
         return problems;
     }
 
-    /** Returns a complete, balanced placement on the nodes that are not draining, moving few of the current replicas. */
+    /**
+     * Returns a complete, balanced placement on the nodes that are not draining, moving few of the current replicas. The
+     * replicas in {@code preferredZone} come first, unless that is empty.
+     */
     static SortedMap<Integer, List<Integer>> rebalance(
-            SortedMap<Integer, List<Integer>> current, int replicaCount, Collection<NodeInfo> nodes) {
+            SortedMap<Integer, List<Integer>> current,
+            int replicaCount,
+            Collection<NodeInfo> nodes,
+            String preferredZone) {
         List<NodeInfo> activeNodes =
                 nodes.stream().filter(node -> !node.draining()).toList();
         if (activeNodes.size() < replicaCount) {
             throw new IllegalArgumentException("replicaCount=" + replicaCount + " exceeds the " + activeNodes.size()
                     + " nodes that would hold replicas; add a node first");
         }
+        Set<Integer> preferredIds = NodeInfo.selectZoneIds(activeNodes, preferredZone);
         SortedMap<Integer, List<Integer>> placement =
-                new ReplicaAssigner(activeNodes, current).assignReplicas(replicaCount);
-        LeaderPreference.balanceRanks(placement.tailMap(0).values(), replicaCount);
+                new ReplicaAssigner(activeNodes, preferredIds, current).assignReplicas(replicaCount);
+        placement.values().forEach(nodeIds -> nodeIds.sort(Comparator.comparing(id -> !preferredIds.contains(id))));
+        // A change that a release before format 5 logged must replay to the same order. It knew no labels or preferred
+        // zone.
+        boolean balancesMachines = current.values().stream().allMatch(List::isEmpty)
+                || !preferredIds.isEmpty()
+                || activeNodes.stream().anyMatch(node -> !node.machine().isEmpty());
+        LeaderPreference.balanceRanks(
+                placement.tailMap(0).values(),
+                replicaCount,
+                preferredIds,
+                balancesMachines ? new LeaderCounts(activeNodes) : null);
         placement.replaceAll((shard, replicas) -> List.copyOf(replicas));
         return Collections.unmodifiableSortedMap(placement);
     }

@@ -37,6 +37,9 @@ public final class StateLimit {
 
     private long stateBytes;
 
+    /** With many replicas, a node below half of its limit measures less often. */
+    private int unmeasuredUpdateCount;
+
     public StateLimit(int ownId, long maxStateBytes, ReplicaSet replicas, PeerTable peers) {
         this.ownId = ownId;
         this.maxStateBytes = maxStateBytes;
@@ -44,33 +47,51 @@ public final class StateLimit {
         this.peers = peers;
     }
 
+    public static long measureStateBytes(Replica replica) {
+        return replica.getState().getSessionBytes()
+                + replica.getState().getMessages().getHeapBytes()
+                + replica.getSnapshots().estimateMachineBytes();
+    }
+
+    /** A replica that loads a peer's snapshot briefly holds two states. Half of the second fits above the limit. */
+    public static long computeAllocatedBytes(long totalBytes, long largestBytes) {
+        return totalBytes + largestBytes / 2;
+    }
+
+    /** Called at each heartbeat. */
     public void update(Set<Integer> peerIds) {
-        long sessionBytes = 0;
-        long totalBytes = 0;
-        long largestBytes = 0;
-        for (Replica replica : replicas.getAll()) {
-            long replicaBytes = replica.getState().getSessionBytes()
-                    + replica.getState().getMessages().getHeapBytes()
-                    + replica.getSnapshots().estimateMachineBytes();
-            sessionBytes += replica.getState().getSessionBytes();
-            totalBytes += replicaBytes;
-            largestBytes = Math.max(largestBytes, replicaBytes);
+        int sweepFactor = 2 * stateBytes < maxStateBytes ? replicas.getSweepFactor() : 1;
+        if (++unmeasuredUpdateCount >= sweepFactor * sweepFactor) {
+            unmeasuredUpdateCount = 0;
+            measureOwnState();
         }
-        // A replica that loads a peer's snapshot briefly holds two states. Half of the second fits above the limit.
-        long allocatedBytes = totalBytes + largestBytes / 2;
-        long unopenedBytes = estimateUnopenedSessionBytes();
-        stateBytes = allocatedBytes + unopenedBytes;
-        refusalMasksByNode.clear();
-        for (StateGrowth growth : StateGrowth.values()) {
-            long reservedBytes = getReservedBytes(growth, unopenedBytes);
-            if (growth.isRefused(allocatedBytes + reservedBytes, sessionBytes + reservedBytes, maxStateBytes)) {
-                refusalMasksByNode.put(ownId, getOwnRefusalMask() | growth.getMask());
-            }
-        }
+        refusalMasksByNode.keySet().removeIf(nodeId -> nodeId != ownId);
         for (int peerId : peerIds) {
             PeerMessage.Heartbeat heartbeat = peers.getHeartbeat(peerId);
             if (heartbeat != null && heartbeat.refusedGrowthMask() != 0) {
                 refusalMasksByNode.put(peerId, heartbeat.refusedGrowthMask());
+            }
+        }
+    }
+
+    private void measureOwnState() {
+        long sessionBytes = 0;
+        long totalBytes = 0;
+        long largestBytes = 0;
+        for (Replica replica : replicas.getAll()) {
+            long replicaBytes = measureStateBytes(replica);
+            sessionBytes += replica.getState().getSessionBytes();
+            totalBytes += replicaBytes;
+            largestBytes = Math.max(largestBytes, replicaBytes);
+        }
+        long allocatedBytes = computeAllocatedBytes(totalBytes, largestBytes);
+        long unopenedBytes = estimateUnopenedSessionBytes();
+        stateBytes = allocatedBytes + unopenedBytes;
+        refusalMasksByNode.remove(ownId);
+        for (StateGrowth growth : StateGrowth.values()) {
+            long reservedBytes = getReservedBytes(growth, unopenedBytes);
+            if (growth.isRefused(allocatedBytes + reservedBytes, sessionBytes + reservedBytes, maxStateBytes)) {
+                refusalMasksByNode.put(ownId, getOwnRefusalMask() | growth.getMask());
             }
         }
     }
