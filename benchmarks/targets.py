@@ -44,6 +44,7 @@ class Row:
     shard_count: int = 40
     cluster_options: tuple[str, ...] = ()
     rate: int | None = None
+    preferred_zone: str = ""
 
 
 @dataclass(frozen=True)
@@ -61,6 +62,7 @@ FAILOVER = "maxMs failureMaxMs returnMaxMs elections"
 SLOW_NODE = f"healthyP99Ms faultP99Ms {FAILOVER}"
 PROXY = ("--proxy",)
 REGIONS = ("--nodes", "9", "--zones", "3", "--zone-delay", "10", "--tls")
+THREE_NODES = ("--nodes", "3", "--heap", "2048")
 ROWS = {
     "peak": Row("peak", LATENCY),
     "production": Row("production", f"{LATENCY} readP99Ms", cluster_options=("--tls",)),
@@ -69,6 +71,8 @@ ROWS = {
     "4-cores": Row("peak", LATENCY, core_count=4),
     "8-cores": Row("peak", LATENCY, core_count=8),
     "400-shards": Row("peak", LATENCY, core_count=8, shard_count=400),
+    "3-nodes": Row("many-shards", LATENCY, cluster_options=THREE_NODES),
+    "2000-shards": Row("many-shards", LATENCY, shard_count=2000, cluster_options=THREE_NODES),
     "capacity": Row("capacity-64-clients", CAPACITY, rate=1_000_000),
     "capacity-one-shard": Row("capacity-one-shard", CAPACITY, shard_count=1, rate=1_000_000),
     "capacity-keys": Row("keys-capacity-random", CAPACITY, rate=500_000),
@@ -86,6 +90,9 @@ ROWS = {
     "slow-cpu": Row("fleet-slow-cpu", SLOW_NODE),
     "pause-and-isolate": Row("fleet-pause-and-isolate", SLOW_NODE, cluster_options=PROXY),
     "regions": Row("regions", SLOW_NODE, cluster_options=REGIONS),
+    "preferred-region": Row(
+        "regions-preferred", f"healthyP50Ms {SLOW_NODE} stallMs", cluster_options=REGIONS, preferred_zone="zone-1"
+    ),
     "fleet": Row("fleet-healthy", LATENCY),
     "no-majority": Row("fleet-no-majority", f"recoverySeconds {STALL}"),
     "overload": Row("overload", f"overloadRate goodput refused {STALL}"),
@@ -165,6 +172,9 @@ def measure_rejoin(node: int, is_finished: Callable[[], bool]) -> float:
 
 def run_installation(system: System, row: Row, workload: Json, directory: Path) -> Json:
     with start_cluster(system, directory, "--shards", row.shard_count, *row.cluster_options):
+        if row.preferred_zone:
+            setting = ["preferredLeaderZone", row.preferred_zone]
+            run_fencelog(system, "config", "set", *setting, "--dir", directory / "cluster")
         if "voterSeconds" not in row.figures:
             return run_bench(system, workload, directory)
         run_bench(system, workload | read_workload("catch-up-history"), directory)
@@ -184,6 +194,7 @@ def compute_fault_figures(result: Json) -> Figures:
     healthy_ms = statistics.median(select_samples("p99Ms", result["warmupSeconds"], start_second))
     later_ms = select_samples("p99Ms", end_second, float("inf"))
     return {
+        "healthyP50Ms": statistics.median(select_samples("p50Ms", result["warmupSeconds"], start_second)),
         "healthyP99Ms": healthy_ms,
         "faultP99Ms": statistics.median(select_samples("p99Ms", start_second + 1, end_second)),
         "returnP99Ms": statistics.median(later_ms[: round(min(15, result.get("voterSeconds", 15) + 1))]),

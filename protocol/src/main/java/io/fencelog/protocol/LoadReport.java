@@ -28,6 +28,10 @@ public record LoadReport(
 
     /** Returns the sum of {@link #rates}. */
     public long getTotalRate() {
-        return rates.stream().mapToLong(ShardRate::bytesPerSecond).sum();
+        long totalRate = 0;
+        for (ShardRate rate : rates) {
+            totalRate += rate.bytesPerSecond();
+        }
+        return totalRate;
     }
 }

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands the shards of a backlogged node over to replicas with headroom, one at a time. It compares only what appends
+ * Hands the shards of a backlogged node over to replicas with headroom, in steps. It compares only what appends
  * experience, so the cause may be a slow machine or busy shards. See journal/leaders-follow-backlog.md.
  */
 final class BacklogBalancer {
@@ -34,6 +34,12 @@ final class BacklogBalancer {
 
     /** A delay that falls to this share between two handovers is a backlog that drains without another. */
     private static final double DRAINING_SHARE = 0.75;
+
+    /** A backlogged node hands over this share of its rate in one step. Otherwise a step is one shard. */
+    private static final double STEP_SHARE = 0.5;
+
+    /** Bounds the work of one step on a node with hundreds of leaders. */
+    private static final int MAX_TRIED_SHARDS = 16;
 
     /** A new leader first answers the calls that have waited for it. */
     private static final long SETTLING_MILLIS = 1500;
@@ -100,10 +106,10 @@ final class BacklogBalancer {
                     && getFreshDelay().isNoticeable()) {
                 awaitEffect();
             } else {
-                handOverShard(true);
+                handOverShards(true);
             }
         } else if (meter.hasLastingDelay() && clock.getNowMillis() - meter.getLastGainMillis() >= SETTLING_MILLIS) {
-            handOverShard(false);
+            handOverShards(false);
         }
     }
 
@@ -117,12 +123,14 @@ final class BacklogBalancer {
     }
 
     /** Tries the shards with the most waiting calls first. One with almost no load is not worth a transfer. */
-    private void handOverShard(boolean isContinuing) {
+    private void handOverShards(boolean isContinuing) {
+        double maxMovedRate = getFreshDelay().isBacklogged() ? STEP_SHARE * meter.getTotalRate() : 0;
         double minRate = meter.getTotalRate() / meter.getShardLoads().size() / 10;
         List<LoadMeter.ShardLoad> loads = meter.getShardLoads().stream()
                 .filter(load -> load.bytesPerSecond() > minRate)
                 .sorted(Comparator.comparingDouble(LoadMeter.ShardLoad::waitingCalls)
                         .reversed())
+                .limit(MAX_TRIED_SHARDS)
                 .toList();
         for (LoadMeter.ShardLoad load : loads) {
             Replica replica = replicas.find(load.shard());
@@ -139,10 +147,14 @@ final class BacklogBalancer {
                             Math.round(getFreshDelay().queueMillis()),
                             Math.round(getFreshDelay().serviceMillis()),
                             peers.getLoad(targetId).serviceDelayMicros() / 1000);
+                    rule.recordHandover(targetId, load.bytesPerSecond());
                     headroom.recordHandover();
                     awaitEffect();
-                    return;
+                    break;
                 }
+            }
+            if (rule.getMovedRate() > maxMovedRate) {
+                return;
             }
         }
     }
@@ -165,7 +177,7 @@ final class BacklogBalancer {
                         && rule.isWorthwhile(nodeId, shardRate, isBareMajority, isContinuing))
                 .sorted(Comparator.<Integer, Boolean>comparing(nodeId -> !order.isInPreferredZone(nodeId))
                         .thenComparingDouble(
-                                nodeId -> peers.getLoad(nodeId).getTotalRate() + getMeanMachineRate(nodeId)))
+                                nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
                 .toList();
     }
 

@@ -30,6 +30,10 @@ final class HandoverRule {
     private final LoopClock clock;
     private final LoadMeter meter;
     private final Map<Integer, Long> backlogMillisByPeer = new HashMap<>();
+
+    /** The rates that this period's handovers add to each target. No report shows them yet. */
+    private final Map<Integer, Double> movedRatesByPeer = new HashMap<>();
+
     private SortedMap<Integer, LoadReport> peerReports = new TreeMap<>();
     private double smoothedDelayMillis;
 
@@ -44,6 +48,7 @@ final class HandoverRule {
     /** Called at the end of each period, with the reports of the live peers. */
     void update(LoadReport ownReport, SortedMap<Integer, LoadReport> livePeerReports) {
         peerReports = livePeerReports;
+        movedRatesByPeer.clear();
         double periodCount =
                 MIN_SMOOTHING_PERIODS + SMOOTHING_PERIODS_PER_ROUND_TRIP_MILLI * meter.getRoundTripMillis();
         smoothedDelayMillis += (meter.getDelay(1).getTotalMillis() - smoothedDelayMillis) / periodCount;
@@ -57,6 +62,19 @@ final class HandoverRule {
         });
     }
 
+    void recordHandover(int targetId, double shardRate) {
+        movedRatesByPeer.merge(targetId, shardRate, Double::sum);
+    }
+
+    /** Returns the rate that this node has handed over in this period. */
+    double getMovedRate() {
+        return movedRatesByPeer.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    double getPeerRate(int nodeId) {
+        return peerReports.getOrDefault(nodeId, LoadReport.IDLE).getTotalRate() + movedRatesByPeer.getOrDefault(nodeId, 0.0);
+    }
+
     /**
      * @param isBareMajority whether the shard needs every live voter, so that this node delays the peer's appends too
      * @param isContinuing whether this node has just handed a shard over
@@ -67,15 +85,15 @@ final class HandoverRule {
                 || (!isBareMajority && !isContinuing && hasHadRecentBacklog(targetId))) {
             return false;
         }
-        double ownRate = meter.getTotalRate();
-        if (target.getTotalRate() + 1.25 * shardRate <= ownRate) {
+        double ownRate = meter.getTotalRate() - getMovedRate();
+        if (getPeerRate(targetId) + 1.25 * shardRate <= ownRate) {
             return true;
         }
         // A shard with most of the load would take the backlog from node to node, unless a node is known to lead more.
         return (2 * shardRate <= ownRate || 1.25 * shardRate < provenRate)
                 && AppendDelay.findMedian(peerReports.values(), 0.75 * ownRate)
                         .map(peerDelay -> isSlowerThan(peerDelay, isBareMajority, isContinuing))
-                        .orElse(!isContinuing);
+                        .orElse(!isContinuing && movedRatesByPeer.isEmpty());
     }
 
     /** A report covers all periods, so the first handover needs all of them too: a delay of all nodes shows later in it. */

@@ -51,6 +51,7 @@ final class LoadMeter {
     private final Deque<Period> periods = new ArrayDeque<>();
 
     private SortedMap<Integer, ShardLoad> loadsByShard = new TreeMap<>();
+    private double totalRate;
     private long periodStartNanos;
     private long tickCount;
     private long tickDelayMicros;
@@ -108,6 +109,7 @@ final class LoadMeter {
             }
         }
         loadsByShard = nextLoads;
+        totalRate = getShardLoads().stream().mapToDouble(ShardLoad::bytesPerSecond).sum();
         periods.addFirst(new Period(period, period.getTotalNanos() / 1e9 / seconds, distanceMillis, loopMillis));
         tickCount = 0;
         tickDelayMicros = 0;
@@ -158,7 +160,7 @@ final class LoadMeter {
     }
 
     double getTotalRate() {
-        return getShardLoads().stream().mapToDouble(ShardLoad::bytesPerSecond).sum();
+        return totalRate;
     }
 
     /** Returns when this node last became the leader of a data shard. */

@@ -1,5 +1,7 @@
 package io.fencelog.node.maintenance;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
@@ -39,6 +41,9 @@ public final class SnapshotScheduler {
     /** The latest attempt, if it began above the replay limit. Once it has succeeded, the next one needs no spacing. */
     private @Nullable Attempt overdueAttempt;
 
+    /** With many replicas, one search selects several for the overdue attempts that follow. */
+    private final Queue<Replica> nextReplicas = new ArrayDeque<>();
+
     private record Attempt(Replica replica, long previousIndex) {
         boolean hasSucceeded() {
             return replica.getSnapshots().getLatest().index() > previousIndex;
@@ -54,7 +59,15 @@ public final class SnapshotScheduler {
     }
 
     public void tick() {
-        if (clock.getNowMillis() < nextMillis && (overdueAttempt == null || !overdueAttempt.hasSucceeded())) {
+        boolean hasOverdueSuccess = overdueAttempt != null && overdueAttempt.hasSucceeded();
+        if (hasOverdueSuccess && !nextReplicas.isEmpty()) {
+            Replica replica = nextReplicas.remove();
+            if (replicas.find(replica.getShard()) == replica && isDue(replica, 0) && !replica.getSnapshots().isSaving()) {
+                startSnapshot(replica, true);
+            }
+            return;
+        }
+        if (clock.getNowMillis() < nextMillis && !hasOverdueSuccess) {
             return;
         }
         List<Replica> allReplicas = replicas.getAll();
@@ -68,11 +81,15 @@ public final class SnapshotScheduler {
             nextMillis = clock.getNowMillis() + random.nextLong((long) (limitShare * MAX_SPACING_MILLIS));
             overdueAttempt = null;
             long intervalBytes = computeIntervalBytes(allReplicas);
+            nextReplicas.clear();
             allReplicas.stream()
                     .filter(replica -> isDue(replica, intervalBytes))
-                    .max(Comparator.comparingLong(
-                            replica -> replica.getSnapshots().getBytesSinceSnapshot()))
-                    .ifPresent(replica -> startSnapshot(replica, intervalBytes == 0));
+                    .sorted(Comparator.comparingLong(replica -> -replica.getSnapshots().getBytesSinceSnapshot()))
+                    .limit((long) replicas.getSweepFactor() * replicas.getSweepFactor())
+                    .forEach(nextReplicas::add);
+            if (!nextReplicas.isEmpty()) {
+                startSnapshot(nextReplicas.remove(), intervalBytes == 0);
+            }
         }
     }
 
