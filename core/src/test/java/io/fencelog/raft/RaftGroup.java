@@ -136,7 +136,7 @@ final class RaftGroup {
 
         @Override
         public long appendLastEntry(EntryChunk chunk) {
-            LogEntry entry = chunk.getSlice(chunk.getLastIndex()).toEntry();
+            LogEntry entry = chunk.getSlice(chunk.getLastIndex()).detachData();
             writes.add(entry);
             return writes.size();
         }
@@ -271,6 +271,11 @@ final class RaftGroup {
 
         @Override
         public long getRoundTripMillis(int nodeId) {
+            return 0;
+        }
+
+        @Override
+        public double getMinRoundTripMillis(int nodeId) {
             return 0;
         }
 

@@ -113,7 +113,7 @@ final class Operator {
         return SimulatedCluster.createNodeInfo(node.id, context.profile().getZone(node.id));
     }
 
-    private void sendChange(MetadataChange change) {
+    void sendChange(MetadataChange change) {
         sendChange(change, () -> {});
     }
 
