@@ -176,8 +176,7 @@ final class BacklogBalancer {
                         && peers.getLoad(nodeId).acceptsShard(replica.getShard())
                         && rule.isWorthwhile(nodeId, shardRate, isBareMajority, isContinuing))
                 .sorted(Comparator.<Integer, Boolean>comparing(nodeId -> !order.isInPreferredZone(nodeId))
-                        .thenComparingDouble(
-                                nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
+                        .thenComparingDouble(nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
                 .toList();
     }
 

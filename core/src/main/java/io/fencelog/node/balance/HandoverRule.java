@@ -68,11 +68,14 @@ final class HandoverRule {
 
     /** Returns the rate that this node has handed over in this period. */
     double getMovedRate() {
-        return movedRatesByPeer.values().stream().mapToDouble(Double::doubleValue).sum();
+        return movedRatesByPeer.values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
     }
 
     double getPeerRate(int nodeId) {
-        return peerReports.getOrDefault(nodeId, LoadReport.IDLE).getTotalRate() + movedRatesByPeer.getOrDefault(nodeId, 0.0);
+        return peerReports.getOrDefault(nodeId, LoadReport.IDLE).getTotalRate()
+                + movedRatesByPeer.getOrDefault(nodeId, 0.0);
     }
 
     /**

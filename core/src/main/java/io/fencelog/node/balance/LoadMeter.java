@@ -109,7 +109,8 @@ final class LoadMeter {
             }
         }
         loadsByShard = nextLoads;
-        totalRate = getShardLoads().stream().mapToDouble(ShardLoad::bytesPerSecond).sum();
+        totalRate =
+                getShardLoads().stream().mapToDouble(ShardLoad::bytesPerSecond).sum();
         periods.addFirst(new Period(period, period.getTotalNanos() / 1e9 / seconds, distanceMillis, loopMillis));
         tickCount = 0;
         tickDelayMicros = 0;

@@ -1,7 +1,5 @@
 package io.fencelog.node.maintenance;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
@@ -9,8 +7,10 @@ import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +62,9 @@ public final class SnapshotScheduler {
         boolean hasOverdueSuccess = overdueAttempt != null && overdueAttempt.hasSucceeded();
         if (hasOverdueSuccess && !nextReplicas.isEmpty()) {
             Replica replica = nextReplicas.remove();
-            if (replicas.find(replica.getShard()) == replica && isDue(replica, 0) && !replica.getSnapshots().isSaving()) {
+            if (replicas.find(replica.getShard()) == replica
+                    && isDue(replica, 0)
+                    && !replica.getSnapshots().isSaving()) {
                 startSnapshot(replica, true);
             }
             return;
@@ -84,7 +86,8 @@ public final class SnapshotScheduler {
             nextReplicas.clear();
             allReplicas.stream()
                     .filter(replica -> isDue(replica, intervalBytes))
-                    .sorted(Comparator.comparingLong(replica -> -replica.getSnapshots().getBytesSinceSnapshot()))
+                    .sorted(Comparator.comparingLong(
+                            replica -> -replica.getSnapshots().getBytesSinceSnapshot()))
                     .limit((long) replicas.getSweepFactor() * replicas.getSweepFactor())
                     .forEach(nextReplicas::add);
             if (!nextReplicas.isEmpty()) {

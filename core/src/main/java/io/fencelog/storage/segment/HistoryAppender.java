@@ -50,7 +50,8 @@ public final class HistoryAppender {
         BlockBuilder block = catalog.openBlock;
         if (block == null || block.getNextIndex() != applied.entry().index()) {
             closeBlock();
-            block = new BlockBuilder(shard, applied, resources.blockArrays.takeArray(previousBlockBytes), previousRowCount / 8 * 9);
+            block = new BlockBuilder(
+                    shard, applied, resources.blockArrays.takeArray(previousBlockBytes), previousRowCount / 8 * 9);
             catalog.openBlock = block;
         }
         block.addEntry(applied);
