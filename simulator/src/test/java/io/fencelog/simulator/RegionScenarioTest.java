@@ -8,7 +8,6 @@ import io.fencelog.storage.disk.MemoryDisk;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +21,7 @@ class RegionScenarioTest extends LoadScenario {
     private static final int NODE_COUNT = 9;
     private static final int SHARD_COUNT = 12;
     private static final String PREFERRED_ZONE = "zone-1";
+    private static final List<Integer> OTHER_NODE_IDS = List.of(2, 3, 5, 6, 8, 9);
     private static final long ONE_WAY_MILLIS = 10;
     private static final int REPLY_MICROS = 2000;
 
@@ -91,7 +91,7 @@ class RegionScenarioTest extends LoadScenario {
 
         assertThat(load.measureWaitMillis(100, 4000)).isLessThan(RESUME_MILLIS);
         if (zone.equals(PREFERRED_ZONE)) {
-            assertThat(Stream.of(2, 3, 5, 6, 8, 9))
+            assertThat(OTHER_NODE_IDS)
                     .allMatch(nodeId -> getLedShards(nodeId).size() == 2);
         }
 
@@ -156,7 +156,10 @@ class RegionScenarioTest extends LoadScenario {
     @Test
     void slowNodeHandsItsShardsToItsOwnZone() {
         cluster.getNode(1).slowdownFactor = 8;
-        events.runFor(5000);
+        for (int sampleIndex = 0; sampleIndex < 20; sampleIndex++) {
+            events.runFor(250);
+            assertThat(OTHER_NODE_IDS).allMatch(nodeId -> getLedShards(nodeId).isEmpty());
+        }
 
         assertThat(getLedShards(1)).hasSizeLessThan(4);
         assertThat(countLeadersInZone()).isEqualTo(SHARD_COUNT);
