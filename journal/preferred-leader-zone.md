@@ -24,6 +24,5 @@ With regions 20 ms apart, a commit takes one round trip, and a caller whose lead
 
 ## What remains
 
-- The setting moves replicas without checking that the zone's heaps and disks can hold them.
 - A node that settles just below its capacity can hand a shard over tens of seconds later. Nine nodes moved their last shard 57 s after a step of the load.
 - The random mixes of the simulator have no zones.

@@ -37,6 +37,9 @@ final class MetadataEditor {
         if (change instanceof MetadataChange.ReplaceNode replace) {
             replaceNode(replace.oldNodeId(), replace.node());
             rebalancePlacement();
+        } else if (change instanceof MetadataChange.PreferLeaderZone prefer) {
+            preferLeaderZone(prefer.zone());
+            rebalancePlacement();
         } else if (change instanceof MetadataChange.NodeSetChange nodeChange) {
             nodeChange.listDrainedIds().forEach(this::markDraining);
             nodeChange.listAddedNodes().forEach(this::addNode);
@@ -47,9 +50,6 @@ final class MetadataEditor {
             removeNode(remove.nodeId());
         } else if (change instanceof MetadataChange.PreferLeader prefer) {
             preferLeader(prefer.shard(), prefer.nodeId());
-        } else if (change instanceof MetadataChange.PreferLeaderZone prefer) {
-            preferLeaderZone(prefer.zone());
-            rebalancePlacement();
         } else if (change instanceof MetadataChange.Enroll enroll) {
             enrollNodes(enroll);
         } else if (change instanceof MetadataChange.StartGeneration start) {

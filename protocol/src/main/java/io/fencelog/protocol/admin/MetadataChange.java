@@ -133,7 +133,7 @@ public sealed interface MetadataChange {
     record PreferLeader(long expectedVersion, int shard, int nodeId) implements MetadataChange {}
 
     /** Makes the replicas in {@code zone} the preferred leaders, and moves replicas there. An empty {@code zone} ends that. */
-    record PreferLeaderZone(long expectedVersion, String zone) implements MetadataChange {}
+    record PreferLeaderZone(long expectedVersion, String zone) implements NodeSetChange {}
 
     /** Sets the {@link io.fencelog.protocol.Setting} named {@code key}. */
     record SetSetting(long expectedVersion, String key, long value) implements MetadataChange {}

@@ -72,7 +72,7 @@ final class AdminRoutes {
                         exchange -> forceRecovery(exchange, false),
                         recoveryFields),
                 Route.of("GET /v1/config", AdminRoutes::getSettings),
-                Route.of("PUT /v1/config/{key}?expectedVersion", AdminRoutes::setSetting, "value"));
+                Route.of("PUT /v1/config/{key}?expectedVersion", this::setSetting, "value"));
     }
 
     private CompletableFuture<Response> addNode(Exchange exchange) {
@@ -196,11 +196,11 @@ final class AdminRoutes {
         return readMetadata(exchange).thenApply(metadata -> Response.ofJson(metadata.listSettings()));
     }
 
-    private static CompletableFuture<Response> setSetting(Exchange exchange) {
+    private CompletableFuture<Response> setSetting(Exchange exchange) {
         String key = exchange.getName("key");
         if (key.equals(ClusterMetadata.PREFERRED_LEADER_ZONE_KEY)) {
             String zone = exchange.body().getText("value");
-            return changeMetadata(exchange, version -> new MetadataChange.PreferLeaderZone(version, zone));
+            return changeNodes(exchange, new MetadataChange.PreferLeaderZone(getExpectedVersion(exchange), zone));
         }
         long value = exchange.body().getLong("value", Long.MIN_VALUE);
         return changeMetadata(exchange, version -> new MetadataChange.SetSetting(version, key, value));
