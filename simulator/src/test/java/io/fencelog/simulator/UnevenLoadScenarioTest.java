@@ -117,7 +117,9 @@ class UnevenLoadScenarioTest extends LoadScenario {
     @Test
     void emptyNodeFetchesMoreSlowlyWhileItsPeersAreSaturated() {
         long limitBytesPerSecond = 64 << 10;
-        startLoad(Profile.createForBacklogs(SHARD_COUNT).withLogCacheBytes(64 << 10), Routing.LEADER, SHARD_RATE);
+        // With the usual budget, the nodes would wait for each other before their loops are saturated.
+        Profile profile = Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(4 * MAX_UNCOMMITTED_BYTES);
+        startLoad(profile.withLogCacheBytes(64 << 10), Routing.LEADER, SHARD_RATE);
         simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1024);
         simulation.waitUntil("setting-applied", simulation.operator::isIdle);
         simulation.operator.setSetting(Setting.CATCH_UP_BYTES_PER_SECOND, limitBytesPerSecond);
@@ -181,11 +183,11 @@ class UnevenLoadScenarioTest extends LoadScenario {
     }
 
     private void startLoad(Routing routing, int shardRate) {
-        startLoad(Profile.createForBacklogs(SHARD_COUNT), routing, shardRate);
+        startLoad(Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES), routing, shardRate);
     }
 
     private void startLoad(Profile profile, Routing routing, int shardRate) {
-        startCluster(profile.withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES));
+        startCluster(profile);
         simulation.operator.setSetting(Setting.LEADER_BALANCING, 1);
         events.runFor(3L * simulation.context.profile().tuning().warmUpMillis());
         cluster.stepMicros = STEP_MICROS;
