@@ -91,8 +91,7 @@ class RegionScenarioTest extends LoadScenario {
 
         assertThat(load.measureWaitMillis(100, 4000)).isLessThan(RESUME_MILLIS);
         if (zone.equals(PREFERRED_ZONE)) {
-            assertThat(OTHER_NODE_IDS)
-                    .allMatch(nodeId -> getLedShards(nodeId).size() == 2);
+            assertThat(OTHER_NODE_IDS).allMatch(nodeId -> getLedShards(nodeId).size() == 2);
         }
 
         if (fault.equals("wipe")) {

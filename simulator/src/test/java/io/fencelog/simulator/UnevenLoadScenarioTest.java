@@ -183,7 +183,10 @@ class UnevenLoadScenarioTest extends LoadScenario {
     }
 
     private void startLoad(Routing routing, int shardRate) {
-        startLoad(Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES), routing, shardRate);
+        startLoad(
+                Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES),
+                routing,
+                shardRate);
     }
 
     private void startLoad(Profile profile, Routing routing, int shardRate) {
