@@ -11,6 +11,7 @@ import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
 import io.fencelog.protocol.KeyTimes;
+import io.fencelog.protocol.Setting;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -30,7 +31,7 @@ final class KeyedSender {
 
     private volatile boolean stopped;
 
-    private record KeyedTransfer(Transfer transfer, String idempotencyKey, long createdAtMillis) {}
+    private record KeyedTransfer(Transfer transfer, String idempotencyKey, long createdAtMillis, long startMicros) {}
 
     KeyedSender(RunContext context) {
         this.context = context;
@@ -45,14 +46,17 @@ final class KeyedSender {
                 Objects.requireNonNullElseGet(
                         transfer.findHoldKey(),
                         () -> clients.idempotencyKeys().createKey(context.options.clientIdPrefix())),
-                clients.idempotencyKeys() == KeyMode.TIMED ? System.currentTimeMillis() : KeyTimes.NO_TIME);
+                clients.idempotencyKeys() == KeyMode.TIMED ? System.currentTimeMillis() : KeyTimes.NO_TIME,
+                context.clock.getMicros());
         sendAttempt(engine, keyed, listener);
         ThreadLocalRandom random = ThreadLocalRandom.current();
         if (random.nextDouble() < clients.duplicatesPerWrite()) {
             KeyedTransfer earlier =
                     random.nextBoolean() ? delayed.getAndSet(random.nextInt(DELAYED_CAPACITY), keyed) : null;
             pendingRepetitionCount.increment();
-            repeatTransfer(Objects.requireNonNullElse(earlier, keyed), verdict -> pendingRepetitionCount.decrement());
+            repeatTransfer(
+                    earlier == null || mayExpire(earlier) ? keyed : earlier,
+                    verdict -> pendingRepetitionCount.decrement());
         }
     }
 
@@ -64,6 +68,12 @@ final class KeyedSender {
     void stopSending() {
         stopped = true;
         otherEngine.close();
+    }
+
+    /** A repetition after the cluster's key retention would rightly get no verdict, for good. */
+    private boolean mayExpire(KeyedTransfer keyed) {
+        long retentionMillis = otherEngine.getMetadata().getSetting(Setting.KEY_RETENTION_MILLIS);
+        return retentionMillis > 0 && (context.clock.getMicros() - keyed.startMicros) / 1000 > retentionMillis / 2;
     }
 
     private void sendAttempt(LogOperations engine, KeyedTransfer keyed, Consumer<Verdict> listener) {
