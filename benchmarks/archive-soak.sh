@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Usage: archive-soak.sh RATE SECONDS s3://BUCKET/PREFIX STORE_PID [CLUSTER_UP_OPTION...]
-# Runs transfers under UUIDv7 keys, with short retentions of records and keys, and an archive in an S3 server of your own, such as
+# Runs transfers under random keys with createdAtMillis, with short retentions of records and keys, and an archive in an S3 server of your own, such as
 # `.ci/s3-server`. Meanwhile it prunes, kills and pauses two followers, kills nodes, and pauses the server's process STORE_PID. It fails
 # unless the disk and the live heap of node 1, which it never kills, level off; that takes SECONDS of 900 or more. Then it verifies the archive,
 # compares the records that the nodes serve from offset 0 with the offsets they must have, and audits a restored cluster.
@@ -63,11 +63,12 @@ printf 'archive: %s\ns3PathStyle: true\n' "$location" >>cluster/cluster.yaml
 "$fencelog" cluster up --dir cluster >&2
 "$fencelog" config set retentionBytes 1000000 --dir cluster
 "$fencelog" config set idempotencyKeyRetentionMillis 120000 --dir cluster
+"$fencelog" config set requireKeyTime 1 --dir cluster
 node_count=$(find cluster -name pid | wc -l)
 followers=()
 start_follower 0
 start_follower 1
-jq '.accounts = 200000 | .idempotencyKeys = "ordered"' "$root/workloads/keys-peak.json" >workload.json
+jq '.accounts = 200000 | .idempotencyKeys = "timed"' "$root/workloads/keys-peak.json" >workload.json
 "$fencelog" bench --dir cluster --workload workload.json --rate "$rate" --duration "$seconds" --sample-check >bench.log 2>&1 &
 bench=$!
 end=$((SECONDS + seconds))
