@@ -4,7 +4,6 @@ import static io.fencelog.protocol.codec.MessageOutput.toFlag;
 import static io.fencelog.protocol.codec.MessageOutput.toOrdinal;
 
 import io.fencelog.api.Limits;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PeerMessage;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
  * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis, int8 copied
- * CommitRequest: int64 leaderBootId, int64 index, int32 followerCount; per follower: int32 nodeId
+ * CommitRequest: int64 leaderBootId, int64 index, int32 requiredCount, int32 followerCount; per follower: int32 nodeId
  * StoredNotice:  int64 leaderBootId, int64 index
  * QueryCheck:    int64 commitIndex, int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 queryCount; per query: int32 length, data
  * QueryReport:   int64 checkTerm, int64 checkId, int64 index, int64 answerHash, int8 copied, int32 length, answer
@@ -86,7 +85,7 @@ final class BundleCodec {
                     .putInt(append.previousChecksum());
             buffer.putLong(append.commitIndex()).putLong(append.readRound()).put(toFlag(append.replyRequired()));
             buffer.putInt(append.entries().size());
-            for (EntrySlice entry : append.entries()) {
+            for (LogEntry entry : append.entries()) {
                 reserveBytes(ENTRY_HEADER_BYTES + entry.length());
                 buffer.putLong(entry.term()).put(toOrdinal(entry.kind())).putInt(entry.length());
                 buffer.put(entry.array(), entry.offset(), entry.length());
@@ -114,6 +113,7 @@ final class BundleCodec {
         } else if (row instanceof RaftMessage.CommitRequest request) {
             buffer.putLong(request.leaderBootId())
                     .putLong(request.index())
+                    .putInt(request.requiredCount())
                     .putInt(request.followerIds().size());
             reserveBytes(request.followerIds().size() * Integer.BYTES);
             request.followerIds().forEach(buffer::putInt);
@@ -175,7 +175,12 @@ final class BundleCodec {
                         decodeBytes(bytes));
             case COMMIT_REQUEST ->
                 new RaftMessage.CommitRequest(
-                        bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong(), decodeNodeIds(bytes));
+                        bytes.getInt(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getLong(),
+                        bytes.getInt(),
+                        decodeNodeIds(bytes));
             case STORED_NOTICE ->
                 new RaftMessage.StoredNotice(bytes.getInt(), bytes.getLong(), bytes.getLong(), bytes.getLong());
             default -> throw new IllegalArgumentException("a bundle has a row of unknown type=" + type);
@@ -236,16 +241,16 @@ final class BundleCodec {
                 decodeEntries(bytes, previousIndex));
     }
 
-    private static List<EntrySlice> decodeEntries(ByteBuffer bytes, long previousIndex) {
+    private static List<LogEntry> decodeEntries(ByteBuffer bytes, long previousIndex) {
         int entryCount = bytes.getInt();
         Limits.checkRange("entryCount", entryCount, 0, bytes.remaining() / ENTRY_HEADER_BYTES);
-        List<EntrySlice> entries = new ArrayList<>(entryCount);
+        List<LogEntry> entries = new ArrayList<>(entryCount);
         for (int i = 1; i <= entryCount; i++) {
             long term = bytes.getLong();
             LogEntry.Kind kind = ENTRY_KINDS[bytes.get()];
             int length = bytes.getInt();
             Limits.checkRange("entry length", length, 0, bytes.remaining());
-            entries.add(new EntrySlice(
+            entries.add(new LogEntry(
                     previousIndex + i, term, kind, bytes.array(), bytes.arrayOffset() + bytes.position(), length));
             bytes.position(bytes.position() + length);
         }
