@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Adds, drains, replaces and removes nodes, and waits until the shards have followed. */
 public final class NodeChanges {
     private static final int MAX_IDLE_POLLS = 25;
+    private static final int MAX_START_POLLS = 300;
 
     private final ClusterAdmin admin;
     private final ClusterWatcher watcher;
@@ -34,7 +35,7 @@ public final class NodeChanges {
      *
      * @throws IllegalArgumentException if the change is invalid
      */
-    public ChangePlan planChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) {
+    public ChangePlan planChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) throws InterruptedException {
         ClusterMetadata metadata = readMetadata();
         return createPlan(metadata, createChange(metadata, addedNodes, drainedIds));
     }
@@ -55,7 +56,7 @@ public final class NodeChanges {
     }
 
     /** Commits the addition of running nodes, or cancels their drains. {@link #awaitJoined} follows. */
-    public void addNodes(List<NodeInfo> nodes) {
+    public void addNodes(List<NodeInfo> nodes) throws InterruptedException {
         commitChange(nodes, List.of());
     }
 
@@ -105,7 +106,7 @@ public final class NodeChanges {
     }
 
     /** Commits the move of the replicas of {@code oldNodeId}, which may have failed, to a running node. {@link #removeNodes} follows. */
-    public void replaceNode(int oldNodeId, NodeInfo node) {
+    public void replaceNode(int oldNodeId, NodeInfo node) throws InterruptedException {
         if (oldNodeId == node.id()) {
             throw new OperationException("node=" + oldNodeId + " cannot replace itself; choose an unused ID");
         }
@@ -126,7 +127,7 @@ public final class NodeChanges {
                         !Futures.await(admin.readMembership(shard)).voters().contains(nodeId));
     }
 
-    private void commitChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) {
+    private void commitChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) throws InterruptedException {
         ClusterMetadata metadata = readMetadata();
         MetadataChange.ChangeNodes change = createChange(metadata, addedNodes, drainedIds);
         if (!change.addedNodes().isEmpty() || !change.drainedIds().isEmpty()) {
@@ -148,13 +149,16 @@ public final class NodeChanges {
                         .toList());
     }
 
-    private ChangePlan createPlan(ClusterMetadata metadata, MetadataChange.NodeSetChange change) {
+    private ChangePlan createPlan(ClusterMetadata metadata, MetadataChange.NodeSetChange change)
+            throws InterruptedException {
         change.checkAddedNodes(metadata.nodes());
         List<StatusReport> reports = new ArrayList<>(watcher.fetchReports(metadata.nodes()));
         // One at a time, because a mistyped address may belong to another cluster.
-        change.listAddedNodes().stream()
-                .filter(node -> metadata.findNode(node.id()).isEmpty())
-                .forEach(node -> reports.addAll(watcher.fetchReports(List.of(node))));
+        for (NodeInfo node : change.listAddedNodes()) {
+            if (metadata.findNode(node.id()).isEmpty()) {
+                reports.addAll(fetchStartedReport(node));
+            }
+        }
         return new ChangePlan(
                 metadata,
                 change,
@@ -162,6 +166,18 @@ public final class NodeChanges {
                         .filter(report -> report.clusterId().equals(metadata.clusterId()))
                         .map(StatusReport::toObservation)
                         .toList());
+    }
+
+    /** A node answers status before it has opened its data directory. Returns no report if it does not answer. */
+    private List<StatusReport> fetchStartedReport(NodeInfo node) throws InterruptedException {
+        List<StatusReport> reports = watcher.fetchReports(List.of(node));
+        for (int count = 0;
+                count < MAX_START_POLLS && reports.stream().anyMatch(StatusReport::lacksCapacity);
+                count++) {
+            Thread.sleep(ClusterWatcher.POLL_MILLIS);
+            reports = watcher.fetchReports(List.of(node));
+        }
+        return reports;
     }
 
     /** The cluster checks the same, but lets a client retry until its deadline. */

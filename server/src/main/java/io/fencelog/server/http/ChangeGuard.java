@@ -34,7 +34,7 @@ public final class ChangeGuard {
     /** Exceeds the longest backoff of a client, also of one that tries several nodes in turn. */
     private static final long MAX_SURVEY_AGE_MILLIS = 3000;
 
-    /** With {@link #POLL_DELAY}, the time for a node to learn the latest metadata, or to delete its last replicas. */
+    /** With {@link #POLL_DELAY}, the time for a node to learn the latest metadata, to finish its start, or to delete its last replicas. */
     private static final int MAX_POLL_COUNT = 15;
 
     private static final Executor POLL_DELAY = CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS);
@@ -139,7 +139,7 @@ public final class ChangeGuard {
     private CompletableFuture<Optional<Reply.Failure>> surveyPlan(MetadataChange.NodeSetChange change, int pollCount) {
         ClusterMetadata metadata = getMetadata();
         if (metadata.version() < change.expectedVersion() && pollCount > 0) {
-            return completedFuture(change).thenComposeAsync(unused -> surveyPlan(change, pollCount - 1), POLL_DELAY);
+            return repeatSurvey(change, pollCount);
         }
         List<NodeInfo> nodes = Stream.concat(
                         metadata.nodes().stream(),
@@ -147,15 +147,30 @@ public final class ChangeGuard {
                                 .filter(node -> metadata.findNode(node.id()).isEmpty()))
                 .toList();
         // Placement may take seconds with thousands of shards, so it runs in the common pool.
-        return clusterStatus.fetchReachable(nodes).thenApplyAsync(reports -> {
-            if (metadata.version() == change.expectedVersion()) {
-                return checkPlan(metadata, change, reports);
+        return clusterStatus.fetchReachable(nodes).thenComposeAsync(reports -> {
+            if (pollCount > 0
+                    && reports.stream()
+                            .anyMatch(report -> report.lacksCapacity()
+                                    && metadata.findNode(report.node()).isEmpty())) {
+                return repeatSurvey(change, pollCount);
             }
-            return metadata.version() < change.expectedVersion()
-                            && reports.stream().anyMatch(report -> report.metadataVersion() >= change.expectedVersion())
-                    ? refuse(ErrorCode.UNAVAILABLE, "this node has yet to learn version=" + change.expectedVersion())
-                    : Optional.empty();
+            if (metadata.version() == change.expectedVersion()) {
+                return completedFuture(checkPlan(metadata, change, reports));
+            }
+            boolean isBehind = metadata.version() < change.expectedVersion()
+                    && reports.stream().anyMatch(report -> report.metadataVersion() >= change.expectedVersion());
+            return completedFuture(
+                    isBehind
+                            ? refuse(
+                                    ErrorCode.UNAVAILABLE,
+                                    "this node has yet to learn version=" + change.expectedVersion())
+                            : Optional.empty());
         });
+    }
+
+    private CompletableFuture<Optional<Reply.Failure>> repeatSurvey(
+            MetadataChange.NodeSetChange change, int pollCount) {
+        return completedFuture(change).thenComposeAsync(unused -> surveyPlan(change, pollCount - 1), POLL_DELAY);
     }
 
     private static Optional<Reply.Failure> checkPlan(

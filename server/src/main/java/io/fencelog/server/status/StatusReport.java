@@ -108,6 +108,11 @@ public record StatusReport(
         return phase.equals("starting");
     }
 
+    /** Returns whether the node has yet to measure its heap and disk, as in the first moments after its start. */
+    public boolean lacksCapacity() {
+        return NodeCapacity.UNKNOWN.equals(capacity);
+    }
+
     /** Throws {@link IllegalStateException} if this report is from another cluster. */
     public void checkClusterId(String expectedClusterId) {
         if (!clusterId.equals(expectedClusterId)) {
