@@ -10,6 +10,7 @@ import io.fencelog.harness.bench.context.RunContext;
 import io.fencelog.harness.bench.workload.KeyMode;
 import io.fencelog.harness.bench.workload.Transfer;
 import io.fencelog.harness.bench.workload.Workload;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.Setting;
 import java.util.Objects;
@@ -31,7 +32,7 @@ final class KeyedSender {
 
     private volatile boolean stopped;
 
-    private record KeyedTransfer(Transfer transfer, String idempotencyKey, long createdAtMillis, long startMicros) {}
+    private record KeyedTransfer(Transfer transfer, String idempotencyKey, long createdAtMillis) {}
 
     KeyedSender(RunContext context) {
         this.context = context;
@@ -46,8 +47,7 @@ final class KeyedSender {
                 Objects.requireNonNullElseGet(
                         transfer.findHoldKey(),
                         () -> clients.idempotencyKeys().createKey(context.options.clientIdPrefix())),
-                clients.idempotencyKeys() == KeyMode.TIMED ? System.currentTimeMillis() : KeyTimes.NO_TIME,
-                context.clock.getMicros());
+                clients.idempotencyKeys() == KeyMode.TIMED ? System.currentTimeMillis() : KeyTimes.NO_TIME);
         sendAttempt(engine, keyed, listener);
         ThreadLocalRandom random = ThreadLocalRandom.current();
         if (random.nextDouble() < clients.duplicatesPerWrite()) {
@@ -55,7 +55,7 @@ final class KeyedSender {
                     random.nextBoolean() ? delayed.getAndSet(random.nextInt(DELAYED_CAPACITY), keyed) : null;
             pendingRepetitionCount.increment();
             repeatTransfer(
-                    earlier == null || mayExpire(earlier) ? keyed : earlier,
+                    earlier == null || mayExpireSoon(earlier) ? keyed : earlier,
                     verdict -> pendingRepetitionCount.decrement());
         }
     }
@@ -70,10 +70,13 @@ final class KeyedSender {
         otherEngine.close();
     }
 
-    /** A repetition after the cluster's key retention would rightly get no verdict, for good. */
-    private boolean mayExpire(KeyedTransfer keyed) {
+    /** An expired key gets no verdict, so its repetition would stay pending. */
+    private boolean mayExpireSoon(KeyedTransfer keyed) {
         long retentionMillis = otherEngine.getMetadata().getSetting(Setting.KEY_RETENTION_MILLIS);
-        return retentionMillis > 0 && (context.clock.getMicros() - keyed.startMicros) / 1000 > retentionMillis / 2;
+        long timeMillis = KeyTimes.selectEarlierTime(
+                keyed.createdAtMillis,
+                KeyId.of(keyed.transfer.key(), keyed.idempotencyKey).timeMillis());
+        return retentionMillis > 0 && KeyTimes.isExpired(timeMillis, System.currentTimeMillis() - retentionMillis / 2);
     }
 
     private void sendAttempt(LogOperations engine, KeyedTransfer keyed, Consumer<Verdict> listener) {
