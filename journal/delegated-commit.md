@@ -88,3 +88,25 @@ for up to 8 ms in every iteration, or for up to 30 ms about every 65 ms. Cells a
 | in a bare majority | 8 ms | 30.2; 40 | 29.6; 40 | 30.3; 41 |
 
 A bare majority has no choice. Its reply follows the commit by one hop within a region, and by the apply.
+
+### On real processes
+
+The variants of [delegation-variants.patch](../experiments/delegation-variants.patch) alternated every 2 s within one run per load, on 32 idle cores with five nodes, I/O threads and keyed batches, for 6 to 10 s each.
+Cells are the medians of the seconds' p50 and p99, and the mean confirmation, in ms. The host withheld 56, 6, 34 and 268 s of processor time. Runs of `production` and of 15 nodes missed their start time, and have no result.
+
+| | Three regions, 120,000/s | `peak` | Random keys, 120,000/s | 200,000/s |
+| --- | --- | --- | --- | --- |
+| **kept:** all voters if distant | **48.5; 57; 1.6** | 1.54; 4.6; 0.34 | 5.5; 13; 1.3 | 17; 40; 4.5 |
+| one named majority, chosen as in the first design | 49.4; 66; 4.6 | | | |
+| all voters, also on one machine | | 1.43; 4.0; 0.19 | 6.3; 14; 1.0 | 18; 42; 2.8 |
+| apply threads take every awaited entry | 48.1; 58; 1.8 | 1.83; 4.6; 0.61 | 6.1; 13; 1.7 | 17; 38; 4.3 |
+| they take over from 4 KiB | | | 5.7; 14; 1.5 | 15; 31; 3.9 |
+
+Between regions, confirmation now adds 1.6 ms to a commit of 23. On one machine, delegation shortens the confirmation by a quarter to a half, but its rows and the further followers on the loop lengthen the commit:
+by 0.08 ms in `peak`, and by 0.6 to 0.9 ms with keys. It wins only while the loops are idle, so the threshold of 3 ms stays.
+
+## What remains
+
+- **Notices are 12 of an entry's 28 rows**, often between nodes that have nothing else to send, and a network may cost per packet. Five would do for a leader that has a follower in its region: from that one to the others, and within each other region.
+  The leader would name the followers that announce to all, and send its near follower a `ResultQuery` at the commit. Omitting notices cannot affect safety. Not built.
+- A leader could delegate on one machine while its loop is mostly idle. That needs a measure of the followers' loops too, and was not built.

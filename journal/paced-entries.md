@@ -7,8 +7,8 @@ Between regions, a shard had dozens in flight, although the commit takes 20 ms a
 
 ## Design
 
-With four entries uncommitted, a leader starts entries and runs queries only at multiples of an interval: an eighth of its recent commit time, rounded down to a power of two (`EntryPacer`).
-That is 2.1 ms between regions 20 ms apart, and at most 4.2 ms. The interval grows with the load, since the commit time does, and a command waits for a sixteenth of a commit on average at most.
+With three entries uncommitted, a leader starts entries and runs queries only at multiples of an interval: a quarter of its recent commit time, rounded down to a power of two (`EntryPacer`).
+That is 4.2 ms between regions 20 ms apart, and at most 8.4 ms. The interval grows with the load, since the commit time does, and a command waits for an eighth of a commit on average at most.
 
 | Alternative | Why not |
 | --- | --- |
@@ -23,18 +23,23 @@ Waits are the medians of the seconds' percentiles in ms; commit and confirmation
 | Load | Intervals per commit | Entries per transfer | p50 | p99 | Commit | Confirmation | Server cores |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | three regions, 5 nodes, 60,000/s | unpaced | 0.42 | 47.8 | 64 | 24.5 | 5.3 | 7.1 |
-| | **8** | 0.27 | 47.2 | 62 | 23.7 | 4.2 | 7.2 |
+| | 8 | 0.27 | 47.2 | 62 | 23.7 | 4.2 | 7.2 |
 | three regions, 15 nodes, 60,000/s | unpaced | 0.41 | 49.5 | 104 | 24.1 | 5.9 | 16.0 |
 | | 16 | 0.34 | 48.9 | 87 | 23.9 | 5.2 | 15.7 |
-| | **8** | 0.25 | 49.8 | 99 | 23.6 | 4.7 | 15.4 |
-| | 4 | 0.15 | 49.4 | 110 | 23.7 | 4.9 | 15.2 |
+| | 8 | 0.25 | 49.8 | 99 | 23.6 | 4.7 | 15.4 |
+| | **4** | 0.15 | 49.4 | 110 | 23.7 | 4.9 | 15.2 |
 | random keys, 150,000/s | unpaced | 0.29 | 11.8 | 25 | 4.8 | 3.5 | 10.0 |
-| | **8** | 0.28 | 7.8 | 20 | 4.0 | 2.7 | 10.0 |
+| | 8 | 0.28 | 7.8 | 20 | 4.0 | 2.7 | 10.0 |
 | | 3, from two entries | 0.21 | 9.6 | 23 | 4.1 | 2.6 | 9.8 |
 | `peak` | unpaced | 0.95 | 1.22 | 3.0 | 0.70 | 0.27 | 6.9 |
 | | 4, from two entries | 0.95 | 1.21 | 3.1 | 0.70 | 0.27 | 6.9 |
 
-Between regions, pacing removes 40% of the entries and costs no wait. On one machine it seldom acts. The better median at 150,000/s is probably noise, since the number of entries is the same.
+Pacing began at four uncommitted entries unless the row says otherwise. Between regions, eight intervals remove 40% of the entries, four remove 64%, and neither raised the median. On one machine it seldom acts. The better median at 150,000/s is probably noise, since the number of entries is the same.
+
+Eight were kept at first. The next run of the national workload then had idle loops, but each machine sent 34,000 small packets per second, and a bare TCP handshake within a region took 8 ms. Every entry costs packets, so the interval was doubled.
+The kept combination of four intervals and three entries was not measured on real processes.
+
+Once keyed appends travelled in batches, five nodes at 120,000/s between regions had 0.088 entries per transfer without pacing, and 0.084 with eight intervals, at medians of 47.7 and 48.5 ms. So pacing acts only where the loops are fast.
 
 ## Wrong guess
 

@@ -11,11 +11,11 @@ import java.util.concurrent.TimeUnit;
  * <p>Intervals are powers of two and start at their multiples, so the shards of a node share their packets and fsyncs.
  */
 final class EntryPacer {
-    /** With this many, acknowledgements soon wake the event loop, so what waits needs no timer. */
-    private static final int MIN_UNCOMMITTED_ENTRIES = 4;
+    /** With this many, an acknowledgement or a tick soon wakes the event loop, so what waits needs no timer. */
+    private static final int MIN_UNCOMMITTED_ENTRIES = 3;
 
     /** A command waits for at most this fraction of a commit. */
-    private static final int INTERVALS_PER_COMMIT = 8;
+    private static final int INTERVALS_PER_COMMIT = 4;
 
     /** Keeps a stall from delaying the commands after it. */
     private static final long MAX_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
