@@ -1,7 +1,6 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.ClusterMetadata;
-import io.fencelog.protocol.EntrySlice;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
@@ -104,26 +103,48 @@ public final class Leader implements Role, Leadership {
     }
 
     /**
-     * Lets {@code followerIds} commit what this replica has fsynced, once all of them have too. Returns false, and sends nothing, unless they
-     * are voters that complete a majority, and no membership change is due or uncommitted.
+     * Lets the voters that keep up commit what this replica has fsynced, once a majority has. Returns their IDs. Returns none, and sends nothing,
+     * if they are too few, or if a membership change is due or uncommitted.
      */
-    public boolean tryDelegateCommit(List<Integer> followerIds) {
+    public List<Integer> delegateCommit() {
+        List<Integer> followerIds = new ArrayList<>(voters.length);
+        int requiredCount = log.getMembership().getMajority();
+        for (Progress voter : voters) {
+            if (voter == null) {
+                requiredCount--;
+            } else if (voter.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex.getIndex())
+                    && context.getPeers().isAlive(voter.nodeId)) {
+                followerIds.add(voter.nodeId);
+            }
+        }
         if (context.getNowMillis() < nextDelegationMillis
                 || log.getCommitIndex() < log.getMembershipIndex()
-                || getMajorityValue(1, follower -> followerIds.contains(follower.nodeId) ? 1 : 0) == 0) {
-            return false;
+                || followerIds.size() < requiredCount) {
+            return List.of();
         }
         delegatedIndex = log.getDurableIndex();
         RaftMessage request = new RaftMessage.CommitRequest(
-                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, followerIds);
+                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, requiredCount, followerIds);
         followerIds.forEach(nodeId -> context.send(nodeId, request));
-        return true;
+        return followerIds;
     }
 
-    /** Returns whether {@code nodeId} has recovered, and has acknowledged the entry at {@code index}. */
-    public boolean hasAcknowledged(int nodeId, long index) {
-        Progress follower = findFollower(nodeId);
-        return follower != null && follower.getCountedIndex() >= index;
+    /** Returns the index through which followers may commit without this leader, or 0. */
+    public long getDelegatedIndex() {
+        return delegatedIndex;
+    }
+
+    /** Returns whether every live majority has a voter whose recent round trips all took {@code roundTripMillis} or more. */
+    public boolean isMajorityFartherThan(long roundTripMillis) {
+        Peers peers = context.getPeers();
+        return getMajorityValue(1, follower -> peers.isAlive(follower.nodeId) ? 1 : 0) == 1
+                && getMajorityValue(
+                                1,
+                                follower -> peers.isAlive(follower.nodeId)
+                                                && peers.getMinRoundTripMillis(follower.nodeId) < roundTripMillis
+                                        ? 1
+                                        : 0)
+                        == 0;
     }
 
     /** See {@link ShardContext#getMajorityRoundTripMillis}. */
@@ -360,7 +381,7 @@ public final class Leader implements Role, Leadership {
     }
 
     private long append(LogEntry.Kind kind, byte[] data) {
-        log.append(new EntrySlice(log.getLastIndex() + 1, context.getTerm(), kind, data, 0, data.length));
+        log.append(new LogEntry(log.getLastIndex() + 1, context.getTerm(), kind, data));
         return log.getLastIndex();
     }
 
