@@ -75,6 +75,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Posting cross-shard credits](ledger-relay.md)
 - [The ledger's machine version 2](ledger-version-2.md)
 - [Holds and their expiry](ledger-holds.md)
+- [Statements and the feed](ledger-statements.md)
 
 ## Backup, and recovery from a lost majority
 

@@ -60,7 +60,9 @@ Shenandoah reported 153 used bytes per hold after `System.gc()`; the 104 are the
 | The same in the 10 s from just before that expiry | 63 and 113 ms | 59 and 101 ms |
 
 In both runs the sampled accounts had no hold left after those 10 s. The noise is larger than the difference between 32 and 128 releases, so the limit stayed at 128.
-Ten million holds have expired only in `HoldCost`, without a cluster.
+
+`CardCost` then placed ten million holds on one node with a 4 GiB heap and all 40 shards, which shared three busy processors with the client. Its live heap was 1.26 GB, and its state 49% of the limit.
+All expired at once, and the sampled accounts were free after 26 s. At 2,000 transfers/s, p50, p99 and the maximum were 3.5, 72 and 107 ms before, and 23, 75 and 108 ms in the first 9 s of the expiry.
 
 ## Under faults
 
@@ -73,5 +75,3 @@ A repetition whose first answer was lost is still reported, although the guarant
 ## Open
 
 - A hold can outlast the retention of a key with a time. Its retry then gets `KEY_EXPIRED`, and a capture or a void still ends it. If an expired key ever becomes usable again, an open hold must pin its key.
-- The `int64` after a void's account is 0. It is meant for the hold's creation time, which the Resolve needs once a key's time can be given beside the key.
-- The checker's model knows every operation, but `bench` generates no settings and no named currency, and its sample check knows only plain transfers. No scenario of `chaos` restores a backup or recovers a lost majority under card payments.

@@ -85,20 +85,4 @@ A hold is state of the payer's shard under the request ID of its idempotency key
 A capture is a payment with a `holdKey`, so its record has all that `recoverMessages` needs. It ends the hold and releases the rest.
 [Holds and their expiry](ledger-holds.md) has the rest.
 
-## Statements
-
-A balance stores the offset of its last entry, and each entry the previous offset and the new balance. The newest 50 entries are then 50 reads by offset, however long the log is.
-
-- The links are no part of the result: an old client could not decode it, and the key index would store it for good. They follow the last result of an applied entry,
-  where `AppliedRecordCursor` of 0.5.0 never reads, and before the spilled messages that may be there too. They count in the hash of the results. A record has one link for each local balance that it changes, so at most 17.
-- The last offset needs 8 more bytes per account. A second `LongTable` would double the 24 to 29 bytes and the cache misses; a third value in each slot adds half. That is 36 to 44 bytes,
-  or up to 530 MB for 12 million accounts, against a state limit of about 570 MB in the default heap. Measure it first.
-- A held credit that a later debit pays changes the balance without a record. That debit's link needs one more item per paid credit, or the shard sends itself a message for each.
-- Fifty reads in sequence from a client are 50 round trips with a ReadIndex each, and each returns a whole entry. For 20 ms the leader must follow the chain in one call.
-- A balance from before the upgrade has no last offset, and a link below the trim offset ends the chain. The reply says which.
-
-## The feed
-
-A cursor holds each shard's generation and next offset. Decoding is `LedgerFields`, which the lookup of a posting and the command line share; a connector needs it in `ledger-client`.
-The credit of a plain transfer has no room for the payment's key. The feed reads it from the transfer's record, by the credit's source shard and `transferOffset`, in one page per source.
-An expiry has no record; a consumer has each hold's deadline from its event.
+[Statements and the feed](ledger-statements.md) have their own entry.
