@@ -208,7 +208,7 @@ class CardRecoveryTest {
                 .havingCause()
                 .isInstanceOf(FeedGapException.class)
                 .withMessageContaining("HISTORY_LOST");
-        List<String> violations = new ArrayList<>();
+        Queue<String> violations = new ConcurrentLinkedQueue<>();
         assertThat(new FeedChecker(transport, feed.findCursor(LedgerFeed.START).join(), violations::add)
                         .checkAllBalances())
                 .isGreaterThan(ACCOUNT_COUNT);

@@ -1,5 +1,7 @@
 package io.fencelog.harness.bench.load;
 
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RequestId;
@@ -38,6 +40,7 @@ public final class FeedChecker {
     /** Bounds the memory and the time of the final check. The first balances in the feed include the busiest. */
     private static final int MAX_BALANCE_COUNT = 20_000;
 
+    private static final int CONCURRENT_CHECK_COUNT = 16;
     private static final Duration WAIT = Duration.ofMillis(200);
     private static final Duration CALL_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration EXPIRY_TIMEOUT = Duration.ofSeconds(30);
@@ -64,6 +67,7 @@ public final class FeedChecker {
     /** {@code entries} are oldest first. */
     private record Balance(BalanceId id, List<Entry> entries, Map<String, Hold> openHolds) {}
 
+    /** {@code violations} must be thread-safe. */
     public FeedChecker(LogOperations log, FeedCursor firstCursor, Consumer<String> violations) {
         this.log = log;
         this.firstCursor = firstCursor;
@@ -98,7 +102,14 @@ public final class FeedChecker {
         if (!cursor.equals(end)) {
             violations.accept("the feed ends at " + cursor.positions() + ", but the shards at " + end.positions());
         }
-        balances.values().forEach(this::checkBalance);
+        ExecutorService pool = Executors.newFixedThreadPool(CONCURRENT_CHECK_COUNT);
+        try {
+            Futures.await(Futures.collectResults(balances.values().stream()
+                    .map(balance -> CompletableFuture.runAsync(() -> checkBalance(balance), pool))
+                    .toList()));
+        } finally {
+            pool.shutdownNow();
+        }
         return balances.size();
     }
 
