@@ -43,7 +43,6 @@ import io.fencelog.testkit.Polling;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -93,6 +92,7 @@ class CardRecoveryTest {
 
     private EmbeddedCluster cluster;
     private FencelogTransport transport;
+    private volatile String lastRefusal = "no refusal";
     private FeedCursor cursorBeforeLoss;
     private List<AccountState> accountsBeforeLoss;
 
@@ -116,11 +116,12 @@ class CardRecoveryTest {
                 .stateMachine("ledger")
                 .start();
         transport = connectTransport();
-        KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
-        LongStream.rangeClosed(1, ACCOUNT_COUNT)
-                .mapToObj(account -> ledger.deposit("funding", account, 1L << 40))
-                .toList()
-                .forEach(CompletableFuture::join);
+        // A lagging survivor may lack these too, so they are in the issuer's records.
+        sendSteps(LongStream.rangeClosed(1, ACCOUNT_COUNT)
+                        .mapToObj(account -> new LedgerOperation.Deposit(account, 1L << 40))
+                        .map(deposit -> new Transfer(0, deposit.account(), 0, deposit.amount(), deposit.getKey(), deposit.encode()))
+                        .toList())
+                .join();
         sendPayments().join();
     }
 
@@ -187,7 +188,7 @@ class CardRecoveryTest {
                 .sorted(Comparator.comparingLong(Answered::getOffset))
                 .collect(Collectors.groupingBy(request -> request.transfer().debitAccount()));
         // A replay that lacks funds waits for the credits of other payers.
-        Polling.waitUntil(TIMEOUT, () -> "the replays " + pendingByPayer, () -> {
+        Polling.waitUntil(TIMEOUT, () -> "a replay with " + lastRefusal, () -> {
             pendingByPayer.values().parallelStream().forEach(requests -> {
                 while (!requests.isEmpty() && tryReplay(requests.get(0), losses)) {
                     requests.remove(0);
@@ -321,6 +322,7 @@ class CardRecoveryTest {
         } catch (FencelogException e) {
             if (e.getCode() == ErrorCode.INVALID_REQUEST
                     && String.valueOf(e.getMessage()).contains(refusal)) {
+                lastRefusal = operation + ": " + e.getMessage();
                 return false;
             }
             throw e;

@@ -1,7 +1,5 @@
 package io.fencelog.harness.bench.load;
 
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import io.fencelog.api.FencelogException;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RequestId;
@@ -28,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
