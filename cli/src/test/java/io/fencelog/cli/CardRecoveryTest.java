@@ -119,7 +119,8 @@ class CardRecoveryTest {
         // A lagging survivor may lack these too, so they are in the issuer's records.
         sendSteps(LongStream.rangeClosed(1, ACCOUNT_COUNT)
                         .mapToObj(account -> new LedgerOperation.Deposit(account, 1L << 40))
-                        .map(deposit -> new Transfer(0, deposit.account(), 0, deposit.amount(), deposit.getKey(), deposit.encode()))
+                        .map(deposit -> new Transfer(
+                                0, deposit.account(), 0, deposit.amount(), deposit.getKey(), deposit.encode()))
                         .toList())
                 .join();
         sendPayments().join();
