@@ -13,8 +13,8 @@ import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.CommandCursor;
 import io.fencelog.protocol.CommandType;
-import io.fencelog.protocol.EntryCompression;
 import io.fencelog.protocol.IdempotencyKey;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.PairRanges;
 import io.fencelog.protocol.ReplicatedFormat;
@@ -81,7 +81,7 @@ public final class ShardState {
     private int lastCommandCount;
     private boolean isLent;
 
-    // The compressed entry that was applied last.
+    // The last applied entry that was decompressed, or copied out of its chunk.
     private byte[] decompressionBuffer = new byte[0];
     private CommandCursor decompressedCommands = new CommandCursor(decompressionBuffer);
     private long decompressedIndex = -1;
@@ -173,7 +173,7 @@ public final class ShardState {
     public AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
         retention.beginEntry(entry.index());
         CommandCursor commands = new CommandCursor(entry, decompressionBuffer);
-        if (EntryCompression.isCompressed(entry)) {
+        if (commands.getData() != entry.array()) {
             decompressionBuffer = commands.getData();
             decompressedCommands = commands.copyRemaining();
             decompressedIndex = entry.index();
@@ -274,6 +274,13 @@ public final class ShardState {
     /** Returns {@code FENCED} if {@code session} was closed or superseded here, or predates a loss of history; otherwise null. */
     public Reply.@Nullable Failure findFence(SessionId session) {
         return getSessions().findFence(session);
+    }
+
+    /** As {@link #findFence}, for the sender at {@code senderIndex} of a keyed batch. An open session costs no allocation. */
+    public Reply.@Nullable Failure findSenderFence(byte[] batch, int senderIndex) {
+        return getSessions().hasSenderEnded(batch, senderIndex)
+                ? findFence(KeyedBatch.decodeSender(batch, senderIndex))
+                : null;
     }
 
     /** Returns why a reader whose last page had {@code generation} cannot continue at {@code offset}, or null. */
