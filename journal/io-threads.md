@@ -33,9 +33,32 @@ So a node whose loop hangs still falls silent, and those classes did not change.
 One trap: the loop may see a Hello after the I/O thread has closed the socket and emptied its pipeline. The caller's role was read from that pipeline, and a pipeline without TLS means every right.
 So a connection now keeps its TLS handler from the start.
 
-## Measurements
+## Result
 
-One idle 32-core virtual machine, five nodes and a million accounts; one run each of 24 s, after 18 s for `production` and 12 s for `peak`. The variants below alternated each second within these runs, so the figures mix them.
+`f7c65a56` with the inactive switches of [loop-variants.patch](../experiments/loop-variants.patch), on an idle 32-core virtual machine with five nodes and a million accounts. `production` with TLS, for 10 s after 10 s.
+`-Dfencelog.ioThreads=0` and the default alternated twice. No run had a violation, and the host withheld under 2 s in each. The model did not run; [earlier](time-breakdown-0.6.0.md#every-run) it had a p50 of 0.8 ms.
+
+| | no I/O thread | **two, the default** | on 16 cores, one run: none | one, the default |
+| --- | --- | --- | --- | --- |
+| p50 ms | 6.3, 6.2 | **3.3, 3.4** | 8.2 | 7.6 |
+| p99 ms | 13, 16 | **8.4, 8.1** | 20 | 18 |
+| p99.9 ms | 17, 23 | **13, 13** | 40 | 32 |
+| credit p99 ms | 27, 29 | **16, 14** | 38 | 34 |
+| mean of network; forwarding, ms | 0.9; 1.1 | 0.45; 0.50 | 1.1; 1.3 | 1.1; 1.3 |
+| mean of replication; confirmation, ms | 2.2; 1.9 | 1.45; 0.88 | 2.8; 2.3 | 2.7; 2.2 |
+| the median loop computes; sends | 73%; 27% | 79%; 5% | 73%; 26% | 75%; 4% |
+| I/O threads work, in cores per node | | 1.1 | | 0.7 |
+| server cores, with polling | 7.4 | **17.5** | 7.1 | 9.6 |
+
+**The goal of 2.5 times the model is missed: it is about 4.1 times**, and 1e01aa45's 3.0 ms is not reached either. The gain costs processors: shorter iterations send more packets, and threads with a processor of their own poll.
+On 16 cores nothing polls, and the gain is within the noise, for a third more processor time. Separate 4-core machines, and three nodes on 8 cores, were not measured.
+
+`peak`, in one run of 36 s after 10 s that mixes the variants below, had a p50 of 1.30 ms, a p99.9 of 5.4 ms and a credit p99 of 6.9 ms, against 1.55, 12 and 9.9 for 0.5.0 in shorter runs.
+That includes the cheaper credits and confirmation. The cause of its [earlier regression](time-breakdown-0.6.0.md#every-run) was not found.
+
+## Choosing the number of threads
+
+One idle 32-core virtual machine, five nodes and a million accounts; one run each of 24 s, after 18 s for `production` and 12 s for `peak`. Variants alternated each second within these runs, so the figures mix them.
 I/O threads poll like the loop, but did not yet join flushes. "Withheld" is the processor time in seconds that the host withheld.
 
 | I/O threads | `production` p50 / p99 ms | withheld | server cores | `peak` p50 / p99 | server cores |
@@ -47,7 +70,7 @@ I/O threads poll like the loop, but did not yet join flushes. "Withheld" is the 
 
 More than one thread gained nothing here: with the generator's threads they exceed the 16 processors of the event loops, and waited for them. With two, the loop polled for a quarter of its time.
 
-A second series had joined flushes, cheaper credits and followers that learn of commits from each other. Single runs of `production`, for 10 to 24 s after 12 s. Three runs lost over 100 s to the host during the load, and are left out.
+A second series had joined flushes, cheaper credits and followers that learn of commits from each other. Single runs of `production`, for 10 to 24 s after 12 s. Runs that the host slowed by a factor of two or more are left out.
 
 | I/O threads | p50 / p99 ms | the loop computes | I/O threads work, in cores |
 | --- | --- | --- | --- |
@@ -73,9 +96,9 @@ One record through `SslHandler` on both sides, in one thread with warm caches; m
 
 The cost is per record, not per byte. TLS was 12% of a loop in the [national workload](national-run.md), so BoringSSL would save about 3%, on a thread that is no longer the limit, and would lose [Ed25519 and P-521 keys](tls.md#provider).
 
-## Variants without a gain
+## Variants that were not kept
 
-Each cell is the median p50 in ms of three or four seconds. Seconds of one variant differ by about 10%.
+In the first series, each cell is the median p50 in ms of three or four seconds. Seconds of one variant differ by about 10%.
 
 | variant | `production`, 1 thread | `production`, 3 | `peak`, 0 | `peak`, 2 |
 | --- | --- | --- | --- | --- |
@@ -88,3 +111,47 @@ Each cell is the median p50 in ms of three or four seconds. Seconds of one varia
 | never poll | 5.8 | 6.8 | | |
 
 An earlier flush sends more and smaller packets, and each costs its receiver what it saved the sender.
+
+With two threads and joined flushes, a to c together had 3.4 ms against 2.9. On the result's build, each cell below is the median of six or seven seconds.
+
+| variant | `production`, two runs | `peak` | verdict |
+| --- | --- | --- | --- |
+| none | 3.47, 3.37 | 1.29 | |
+| a tick every 10 ms instead of 5 | 3.24, 3.15 | 1.21 | about 6% in all three. Not kept yet: `TrafficMeter`, `MessageDelivery` and the simulator assume 5 ms, and no failover was timed |
+| c: the WAL group before applying | 3.48, 3.10 | 1.33 | noise |
+| a status every 200 ms instead of 50 | 3.72, 3.08 | 1.29 | noise |
+| those three | 3.38, 3.18 | 1.25 | |
+| workers take every awaited entry | 4.41, 3.68 | 1.52 | worse |
+
+## What stands in the way
+
+The loop is still busy for over 80% of the time, because it spends what it gains on more and smaller iterations. A trace with one I/O thread, of two nodes for 5 s, and for `production` under a profiler; durations are means in µs:
+
+| | `production` | `peak` |
+| --- | --- | --- |
+| iterations per second | 3,000 | 20,000 |
+| an iteration; weighted by its duration | 280; 900 | 30; 180 |
+| **input waits for the loop** | **230** | 38 |
+| **from then until the iteration's output** | **245** | 25 |
+| from then until the socket has it | 75 | 7 |
+| a tick, of 170 to 190 a second | 440 | 290 |
+
+So a hop costs what the loop's other work costs, and that profile is flat. Of the loop's time in `production`, apply took 18%, confirmation and reads 12%, peers' messages 12%, ticks 8%, Raft and proposals 6%,
+starting calls 6%, encoding bundles 3%, flushing 3% and the status 2%. Code that C2 had not compiled took 6%.
+
+Removing one feature at a time, with one I/O thread, where the whole workload had 4.0 to 4.7 ms. These are single runs, and the host disturbed each.
+
+| without | p50 ms |
+| --- | --- |
+| TLS | 2.7 |
+| random routing | 3.3 |
+| subscribers | 3.7 |
+
+**Forwarding was not redesigned.** It halved with the other hops, and is 15% of the round trip. Passing calls on as bytes would save only their encoding, about 2% of the loop. Forwarding on an I/O thread would save two hops
+of eight, but would take admission, routing and their timeouts out of simulated code, for callers that do not use the leader. Authorization stays on the loop too, where it takes under 1%.
+
+Open steps, by expected gain:
+
+1. Tick every 10 ms, in the simulator as well.
+2. Let threads poll on a 4-core machine with one node. Polling gained about 20% with one I/O thread, but [affinity](tail-latency.md#thread-affinity), on which it depends, needs eight processors.
+3. Encode calls and small replies on the I/O threads, about 3% of the loop. The buffer limits would need their sizes in advance.

@@ -14,8 +14,8 @@ import java.util.List;
 
 /** The I/O thread's half of a {@link MessageChannel}: it decodes frames, and passes the messages and the socket's events to the owner in order. */
 final class InboundDecoder extends ChannelInboundHandlerAdapter {
-    /** A batch ends with the message that reaches this size, or with the socket read. */
-    private static final int TARGET_BATCH_BYTES = 64 << 10;
+    /** A batch ends with the message that reaches this size, or with the socket read. Each of many flooding clients may take the thread for one batch. */
+    private static final int TARGET_BATCH_BYTES = 16 << 10;
 
     /** About the memory of the objects of a decoded message or of an event, beyond its encoded bytes. */
     private static final int OBJECT_BYTES = 96;
