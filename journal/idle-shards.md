@@ -47,4 +47,27 @@ One idle node with 2,000 shards used half of its event loop: 38% of that for the
 A leader that has had no input for 100 ms now joins the rotation of steady replicas, and its next input ends that. Its timeouts can then be 100 ms late, so this applies only while a tick would visit over 64 replicas.
 
 The loop's time fell from 511 to 400 ms per second, in one run of both versions side by side on a busy machine. A first version gained nothing, because the listener of message delivery kept every leader in the queue.
-Status, the state's size and the stores' ticks still visit every replica, and the memory of a pair of shards is still allocated before its first message.
+
+## 2,000 busy shards
+
+The goal is twice the p50 of 40 shards at 10,000 keyed transfers/s on three nodes, and 100 MiB of heap when empty. **The heap is met, with 66 MiB, and the p50 is missed.**
+Each figure is one run on 14 processors of a busy machine, with a profiler in one node and a heap of 2 GiB.
+
+| Code | Empty heap, MiB | Committed/s | p50 ms | p99 ms |
+| --- | --- | --- | --- | --- |
+| before | 670 | 8,553 | 970 | 7,426 |
+| with the changes below, I/O threads and keyed batches | 632 | 9,440 | 235 | 1,699 |
+| also with tables that take memory from their first write | 66 | 9,293 | 246 | 1,978 |
+
+**Wrong guess: visiting only the replicas that have changed.** At this rate, every replica has an input in every interval of status. So the intervals grow instead, from 400 replicas on (`ReplicaSet.getSweepFactor`).
+
+| Work | Share of the saturated loop before; after | Change at 2,000 replicas |
+| --- | --- | --- |
+| status | 9.9%; 2.6% | every second instead of every 200 ms |
+| the state's size | 4.4%; under 1.2% | every 625 ms instead of 25, while the node is below half of its limit |
+| ticks of replicas and of their deliveries | 14.1%; 10.6% | a steady follower every 500 ms. A leader without waiting requests left the queue at once in these runs; it now stays for 30 ms, to send its commit notice on time |
+| returns and handovers of leaders | 3.9%; under 1.2% | no search over all shards for each shard |
+
+What stands in the way: the loops are still saturated, at about 300 µs per transfer on all three together. Two thirds of that are paid per entry, in a flat profile, and nearly every transfer and every credit has an entry of its own.
+Each shard also logs a hash check and its receipts every second. The planning of key merges takes 5%, and the scheduler of snapshots, the reports of hashes and the commit marks 6%. `bench` adds up to 8,000 queries a second for its counters.
+About every ten seconds, p50 rises to 1 s, which is not traced. Even at 2,000 transfers/s, p50 was 25 to 34 ms.

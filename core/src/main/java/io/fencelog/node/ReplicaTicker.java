@@ -13,7 +13,7 @@ import org.agrona.collections.Long2LongHashMap;
 
 /**
  * Selects the replicas that a tick visits: those with a timeout or a transfer in progress, and a few of the {@linkplain
- * Replica#tryEndTickRequest steady} ones in rotation. A node with many leaders counts those as steady that are idle or have no waiting request.
+ * Replica#tryEndTickRequest steady} ones in rotation. A node with many leaders counts the idle ones as steady.
  * With many replicas, a follower skips some rounds. See journal/idle-shards.md.
  */
 final class ReplicaTicker {
@@ -24,6 +24,9 @@ final class ReplicaTicker {
 
     /** A leader without input for this long has only timeouts that are no shorter than a rotation. */
     private static final long IDLE_MILLIS = ROTATION_MILLIS;
+
+    /** The same for a leader that has answered every request. It first tells its followers of the last commit, after 20 ms. */
+    private static final long ANSWERED_IDLE_MILLIS = 30;
 
     private final ReplicaSet replicas;
     private final PeerTable peers;
@@ -71,8 +74,8 @@ final class ReplicaTicker {
         for (int remaining = queue.size(); remaining > 0; remaining--) {
             Replica replica = queue.remove();
             visitor.accept(replica);
-            boolean isIdle = nowMillis - inputMillisByShard.get(replica.getShard()) >= IDLE_MILLIS
-                    || replica.countWaitingRequests() == 0;
+            long idleMillis = nowMillis - inputMillisByShard.get(replica.getShard());
+            boolean isIdle = idleMillis >= (replica.countWaitingRequests() == 0 ? ANSWERED_IDLE_MILLIS : IDLE_MILLIS);
             if (!replica.tryEndTickRequest(isIdle && queue.size() >= CHEAP_VISIT_COUNT)) {
                 queue.add(replica);
             }
