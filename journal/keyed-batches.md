@@ -12,10 +12,20 @@ At 300,000 per second, a process has under one append per shard and millisecond.
 | One call for all shards of a node | Not built. It is eight times larger on five nodes, but a shard without a leader would withhold the other shards' replies, and proposals and confirmations stay per shard |
 | A fixed wait for further appends | Not built: it delays every append at a low rate |
 | **One call per shard, which leaves at a quarter of the unanswered appends or after 4 ms** | Chosen. It is [the rule of sessions](client-batching.md), over all clients of a thread. The 4 ms keep a long round trip from adding a quarter of itself. Neither number was tuned |
+| **The same, but no wait below 16 unanswered appends** | Added, after the calculation below |
 | A batch command in the log | Not built. Clients of wire version 4 decode entries, and [compression](call-cost.md#log-bytes) already removes the repeated headers |
 | One array for the call's records | Not built. It saves two objects of about 32 bytes per record, and every rule would need a second form for a slice |
 | Every rule rewritten for batches | Not built. Lost keys, spellings and state limits have about 1,500 lines of rules, for requests that are rare |
 | **The batch accepts only new keys, and passes each other append to the existing rules** | Chosen. No refusal is decided in two classes. A duplicate keeps its reservation and its lookup when it is passed on |
+
+The rule's mean wait and batch size, computed for Poisson arrivals and a constant round trip:
+
+| appends per ms and shard; round trip | without the minimum | with it |
+| --- | --- | --- |
+| 0.6; 4 ms, as in `production` | 0.12 ms; 1.1 | 0.00 ms; 1.0 |
+| 0.6; 25 ms | 2.0 ms; 3.1 | 1.0 ms; 1.5 |
+| 0.6; 75 ms | 2.6 ms; 3.5 | 2.6 ms; 3.5 |
+| 3.1; 10 ms | 1.0 ms; 7.3 | 1.0 ms; 7.2 |
 
 A shard that has lost history or keys, or has keys of format 2, passes on every append for good. So does every shard while a node is at its state limit. Those still save the costs of the call.
 
@@ -72,3 +82,18 @@ processor time. The four rows ran side by side on separate processors. Cells are
 | 4 | 880, 834, 906 | 1,883, 1,978, 1,500 |
 
 The same machine ran `capacity-keys --rate 200000` with 125 to 414 s of steal time per run. Both builds had a p99 of over 2 s there, so those runs decide nothing.
+
+## Other paths
+
+Single runs on the 14 shared processors, so the latencies mostly show the machine's other load.
+
+| load | result | processor time per transfer |
+| --- | --- | --- |
+| one payer, 100,000 debits/s for 14 s | all committed; p50 20 ms, p99 202 ms | 8.2 µs on its leader's loop, which had no I/O thread or worker: 2.8 to apply, 0.7 to start calls, 0.6 to decode and validate |
+| HTTP, 60,000/s in batches of 100, to random nodes | p50 31 ms, p99 94 ms | 17 µs on the HTTP threads, half of it for the replies |
+| HTTP, 20,000/s singly, with a tenth as many reads | p50 10 ms, p99 46 ms | 93 µs on the HTTP threads |
+
+The keyed writes of an HTTP batch share one call per shard (`CallBatch`); that change was not timed by itself. Single HTTP calls are not batched: the socket's write alone takes 21 µs.
+Lookups and Resolves remain single calls, and were not timed again [since their floods](lookup-floods.md). They ran at 200,000 to 260,000 per second then.
+
+`EntryBuilder` now joins an entry in a buffer of the thread. That array was 340 of the proposal's 538 bytes in the table above.
