@@ -30,9 +30,26 @@ A node without a zone beside zoned ones counted as one more zone. `init` and the
 
 `server --machine` starts the nodes in one JVM, as the embedded cluster does, so one unit, one heap and one compilation serve them all. They are one failure domain anyway, so a fatal error may end them together.
 
+Nine nodes ran as three machines with four processors each, on one busy host, at 15,000 keyed transfers/s with a million accounts. Each machine had 2,400 MiB of heap, and `bench` two more processors.
+The forms ran twice each, in the order one, each, each, one. Latency covers 13 s after 22 s; then all processes were killed and started again.
+
+| | One process per machine | One per node |
+| --- | --- | --- |
+| p50, ms | 5.2, 4.5 | 14.2, 8.4 |
+| p99, ms | 97, 33 | 77, 34 |
+| processor seconds from the start to the end of the load | 311, 315 | 467, 455 |
+| anonymous memory of a machine, MiB | 2,644, 2,639 | 2,965, 2,956 |
+| from the restart to the last election, s | 2.7, 3.4 | 7.4, 6.7 |
+| processor seconds in the first 9 s of the restart | 48, 47 | 90, 91 |
+
+**One process is kept.** Three JVMs compile the same code three times, which takes their restart beyond the 5 s that are promised. The tail does not differ. These runs are short, so they
+overstate the difference for warm processes. `server --node` remains for a machine with one node.
+
+The nodes of a process divide its heap, its processors, `catchUpBytesPerSecond` and the disk's bandwidth for background work. The reserve is a level of the shared free space, so they keep one, but each
+counts its own headroom and unmeasured writes once per node. [Before](national-run.md), three nodes on one disk passed two levels of the reserve in one step.
+
 ## Open
 
-- One JVM has not been compared with one process each on separate machines. The figures above are for processes, which `server --node` still runs.
-- The nodes divide the heap and the sizes of the apply and recovery pools. They do not divide the disk reserve or `catchUpBytesPerSecond`.
+- Nodes of one process on separate disks divide them too.
 - `node move` registers a label without moving replicas; the next change of nodes does.
 - Placement does not yet prefer few peers, which would make packets larger.

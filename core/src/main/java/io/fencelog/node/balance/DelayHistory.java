@@ -2,7 +2,8 @@ package io.fencelog.node.balance;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.Function;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * This node's delays beside those of its median peer, for each period since its load last changed. A single period is too
@@ -27,18 +28,25 @@ final class DelayHistory {
         samples.clear();
     }
 
+    /** A burst on the peers must not make this node look fast, so their busiest quarter of the periods does not count. */
     boolean keepsUpWithPeers(int periodCount, double growthFactor) {
-        return samples.size() >= periodCount
-                && getMean(Sample::own, periodCount).keepsUpWith(getMean(Sample::peer, periodCount), growthFactor);
+        if (samples.size() < periodCount) {
+            return false;
+        }
+        List<AppendDelay> peerDelays = samples.stream()
+                .limit(periodCount)
+                .map(Sample::peer)
+                .sorted(Comparator.comparingDouble(AppendDelay::loopMillis))
+                .limit(periodCount * 3L / 4)
+                .toList();
+        return getOwnMean(periodCount).keepsUpWith(AppendDelay.computeMean(peerDelays), growthFactor);
     }
 
     boolean hasNegligibleDelay(int periodCount) {
-        return samples.size() >= periodCount
-                && getMean(Sample::own, periodCount).isNegligible();
+        return samples.size() >= periodCount && getOwnMean(periodCount).isNegligible();
     }
 
-    private AppendDelay getMean(Function<Sample, AppendDelay> getter, int periodCount) {
-        return AppendDelay.computeMean(
-                samples.stream().limit(periodCount).map(getter).toList());
+    private AppendDelay getOwnMean(int periodCount) {
+        return AppendDelay.computeMean(samples.stream().limit(periodCount).map(Sample::own).toList());
     }
 }
