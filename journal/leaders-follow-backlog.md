@@ -60,8 +60,11 @@ Ten of the 17 handovers preceded the fault, on cold nodes and at a step of the r
 | The opposite error: a saturated simulated loop lengthened the round trip by five times its delay, until the node subtracted everything and kept its leaders | The same |
 | A node without leaders has no delay, so it attracted a node's only shard, which left another idle node | A handover must even out the two rates, unless the node is much slower than the median of those that lead as much (`HandoverRule`) |
 | Half a second of delay, as beside a snapshot, is less than a transfer costs between regions | The gain must exceed a round trip, in a mean over 0.5 s plus 0.2 s per millisecond of it |
-| A node continued until it led nothing, because its backlog had not drained 300 ms later | It waits while its delay falls by a quarter per step |
+| A node continued until it led nothing, because its backlog had not drained 300 ms later | It waits while its delay falls by a quarter per step, unless it has a bare majority |
 | With a region down, a successor did not count the shard as its own, accepted all shards after its backoff, and handed it over again | A shard prefers its first normal node |
+
+With a bare majority, `UnevenLoadScenarioTest` failed on 4 of 12 scenario seeds. **Wrong guess: the slow node hands over too much.** Stopping at a third of the target's rate failed as often, and stopping at half on 7.
+It is too slow instead: with 30% of its rate per step 2 seeds failed, and with 50% none. Of 24 seeds on later code, 2 failed with the wait for a draining backlog, and none without.
 
 Two more changes concern returns. A node had to keep up in 30 noisy periods in a row, with a margin wide enough for a slow node that leads one shard. It now compares means (`DelayHistory`), and scales its
 loop's delay by the load that it would add. And a node that `SlownessDetector` had relieved before its backlog lasted half a second got all shards back at once; any delayed period now counts.
@@ -74,7 +77,7 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 ## What remains
 
 - A few clients that send large batches may never have 256 calls waiting, and then no leader moves.
-- `UnevenLoadScenarioTest` is sensitive to its scenario seed. On seeds 3 and 5, the slow node took a second shard back while no leader should move. On seeds 4 and 6, the bare majority's backlog drained too slowly, and on one seed the last shard returned after over 15 s. These are open.
+- The test of the budget in `UnevenLoadScenarioTest`, in which no leader moves, fails on scenario seed 6. On another seed of earlier code, its calls took 550 ms, and the budget covers at most 500.
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.
 - With random routing, a slow node without leaders still forwards its share of the calls.

@@ -155,3 +155,18 @@ within about 2 s; 0.2.0 needed over 3 s. In the last restart, each node loaded i
 Five JVMs that only printed their version took 2.6, 0.4 and 1.8 s with `AlwaysPreTouch`, with up to 20 s of system time, and 0.07 s without. The likely cause is that the test machine returns
 freed memory to its host after about 2 s. It would also explain the 5.54 above, which had 6 s of system time per node. The option stays: without it, the same faults
 would hit the load and the event loop, after the node has begun to answer status.
+
+## 120 million accounts
+
+The goal is 3 s with 200 million accounts on a node. **That size was not measured.** One node with 120 million, 1.5 GB of snapshots and a warm page cache was restarted on 14 processors of a busy machine, without clients.
+The JVM saw 8 and 14 processors in turn, and loaded with as many threads.
+
+| Threads | Last election, s | Processor seconds |
+| --- | --- | --- |
+| **8** | 2.4, 2.4, 3.2 | 15, 15, 19 |
+| 14 | 2.9, 2.8, 2.9 | 25, 23, 20 |
+
+**More threads were a wrong guess again**, so the limit stays at eight. The load takes 1.6 s or more of that time, so 200 million accounts should need about 3.5 s.
+
+Loading the leaders' shards first was not built. No reply leaves a shard before a majority has computed it, so three of five replicas must have loaded it. The last shard would then serve after 60% of the load at best,
+and the rest of the load would compete with the backlog for the processors. The first shard would gain much more, but the promise is about the last.

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
 /** One running node: its event loop, storage threads and listeners. */
 public final class FencelogServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(FencelogServer.class);
-    private static final int MAX_RECOVERY_THREADS = 16;
+    private static final int MAX_RECOVERY_THREADS = 8;
 
     private final NodeRuntime runtime;
 

@@ -102,8 +102,7 @@ final class BacklogBalancer {
             if (periodsSinceHandover <= LoadMeter.FRESH_PERIOD_COUNT) {
                 return;
             }
-            if (getFreshDelay().getTotalMillis() < DRAINING_SHARE * handoverDelayMillis
-                    && getFreshDelay().isNoticeable()) {
+            if (isDraining()) {
                 awaitEffect();
             } else {
                 handOverShards(true);
@@ -115,6 +114,18 @@ final class BacklogBalancer {
 
     private AppendDelay getFreshDelay() {
         return meter.getDelay(LoadMeter.FRESH_PERIOD_COUNT);
+    }
+
+    /** A node that a bare majority needs delays its peers' shards too, so the end of its own backlog is not enough. */
+    private boolean isDraining() {
+        return getFreshDelay().isNoticeable()
+                && getFreshDelay().getTotalMillis() < DRAINING_SHARE * handoverDelayMillis
+                && replicas.getAll().stream().noneMatch(replica -> replica.isLeading() && hasBareMajority(replica));
+    }
+
+    private boolean hasBareMajority(Replica leader) {
+        Membership membership = leader.getMembership();
+        return membership.voters().stream().filter(peers::isAlive).count() < membership.getMajority();
     }
 
     private void awaitEffect() {
@@ -166,11 +177,8 @@ final class BacklogBalancer {
 
     /** Returns the voters of {@code replica} that have headroom: those of the preferred zone first, then the least loaded. */
     private List<Integer> findTargets(Replica replica, double shardRate, boolean isContinuing) {
-        Membership membership = replica.getMembership();
-        List<Integer> peerIds =
-                membership.voters().stream().filter(peers::isAlive).toList();
-        boolean isBareMajority = peerIds.size() < membership.getMajority();
-        return peerIds.stream()
+        boolean isBareMajority = hasBareMajority(replica);
+        return replica.getMembership().voters().stream()
                 .filter(nodeId -> order.getNodeIds(replica.getShard()).contains(nodeId)
                         && peers.getEligibleMillis(nodeId) >= 0
                         && peers.getLoad(nodeId).acceptsShard(replica.getShard())
