@@ -1,8 +1,8 @@
 package io.fencelog.node.balance;
 
 import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 
 /**
@@ -47,6 +47,7 @@ final class DelayHistory {
     }
 
     private AppendDelay getOwnMean(int periodCount) {
-        return AppendDelay.computeMean(samples.stream().limit(periodCount).map(Sample::own).toList());
+        return AppendDelay.computeMean(
+                samples.stream().limit(periodCount).map(Sample::own).toList());
     }
 }
