@@ -160,8 +160,7 @@ public final class HealthMonitor {
         boolean rejoining = false;
         catchingUp = false;
         for (Replica replica : replicas.getAll()) {
-            if (replica.getShard() != ClusterMetadata.METADATA_SHARD
-                    && !replica.getRaft().isAwaitingAdmission()) {
+            if (replica.getShard() != ClusterMetadata.METADATA_SHARD && !replica.isAwaitingAdmission()) {
                 boolean hasLeader = replica.getLeaderId() != NodeInfo.NO_NODE;
                 boolean recovering = replica.isRecovering()
                         && !replica.getMembership().learners().contains(localNodeId);

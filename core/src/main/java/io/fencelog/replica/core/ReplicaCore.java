@@ -135,6 +135,11 @@ public abstract class ReplicaCore {
         return raft.isRecovering();
     }
 
+    /** See {@link Raft#isAwaitingAdmission}. */
+    public final boolean isAwaitingAdmission() {
+        return raft.isAwaitingAdmission();
+    }
+
     /** Returns whether this replica has recovered, or does not trust its disk. */
     public final boolean isDiskVerified() {
         return !raft.isRecovering() || !raft.getDiskTrust().isTrusted();
