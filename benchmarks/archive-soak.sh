@@ -12,10 +12,11 @@ rate=$1 seconds=$2 location=$3 store_pid=$4
 cd "$(mktemp -d)"
 
 stop_processes() {
+  local status=$?
   kill -CONT "$store_pid"
   jobs -p | xargs -r kill -KILL || true
   for name in cluster restored; do "$fencelog" cluster down --dir "$name" >&2 || true; done
-  rm -rf "$PWD"
+  if ((status == 0)); then rm -rf "$PWD"; else echo "the logs and the data are in $PWD" >&2; fi
 }
 trap stop_processes EXIT
 

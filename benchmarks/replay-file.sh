@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: replay-file.sh LINE_COUNT ZIPF_EXPONENT [CLUSTER_UP_OPTION...]
 # The drill after a site's loss. A cluster with a continuous archive posts a generated file of payments, and its follower is killed
-# after the first tenth. The script restores the archive, times `ledger replay` of the whole file, and compares the two ledgers.
+# after the first tenth. The script restores the archive, times `ledger replay` of the whole file, and compares the two audits and the last payees' balances.
 # Payers and payees are drawn from 12 million accounts; an exponent of 0 is uniform. A payer without enough money first gets a deposit.
 # ARCHIVE names an empty location in place of a directory, STORE_OPTIONS adds options for it, and FENCELOG selects another installation's command.
 set -euo pipefail
@@ -14,7 +14,7 @@ trap 'jobs -pr | xargs -r kill || true; "$fencelog" cluster down --dir original 
 
 describe_ledger() {
   "$fencelog" ledger audit --dir "$1" --timeout 1m
-  for account in {1..5}; do "$fencelog" ledger balance "$account" --dir "$1" 2>&1 || true; done
+  for account in $(tail -n 5 lost.jsonl | jq '.creditAccount // .account'); do "$fencelog" ledger balance "$account" --dir "$1"; done
 }
 
 python3 - "$1" "$2" >lost.jsonl <<'END'

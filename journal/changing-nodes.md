@@ -49,8 +49,26 @@ No peer answers a removed node, so it could not learn that its replicas may go. 
 
 The first of two concurrent `node add` commands waited for the placement that it had committed. Every wait now takes the newest placement from the statuses that it polls.
 
+## From five nodes to fifteen and back
+
+`benchmarks/grow-and-shrink.sh` with random keys, 40 shards and a million accounts. All sixteen JVMs shared 14 processors and one disk of a busy machine; single runs. No run had a violation, and **none met the goal of no wait over 500 ms**.
+
+| Transfers/s | Build | Growth | Shrink | p99 | Longest wait | Refused by the client |
+| --- | --- | --- | --- | --- | --- | --- |
+| 50,000 | waiting replicas lower the health | 34 s | 26 s | 7.4 s | 11.9 s | 479,604 |
+| 15,000 | the same | 24 s | 15 s | 1.8 s | 6.9 s | 3,657 |
+| 15,000 | fixed | 35 s | 21 s | 2.5 s | 9.1 s | 23,739 |
+| 10,000 | fixed; no optimizing compiler | 17 s | 14 s | 1.0 s | 3.6 s | 0 |
+| 5,000 | fixed | 25 s | 14 s | 1.3 s | 5.4 s | 0 |
+
+The first guess, that the unready nodes caused the waits, was wrong: that fix gained nothing here. The waits hardly follow the rate. In the last run, the busiest loop waited for a processor 54% of the time, and the new nodes reported loop delays of 130 to 255 ms.
+Its worst shard got five new voters within 7 s, and then had four leaders in 9 s, all cold and several slower than their peers. Ten compiling JVMs are the likely cause; they were not profiled.
+In the simulator, whose nodes never lack a processor, no wait reaches 100 ms (`GrowthScenarioTest`).
+
 ## Open
 
+- Measure the growth with processors for each node. If cold nodes still hurt, let a planned swap wait until the learner's node is `normal`, with a time limit, and keep the old leader until then. That is not built.
+- The server log counts a change's retriable answers during the guard's survey as denials.
 - The guard of a change reserves nothing, and does not extrapolate the growth of the data during the change.
 - A donor has no limit of its own, so ten new nodes can each fetch `catchUpBytesPerSecond` from five.
 - HTTP has no call that changes several nodes at once.

@@ -66,11 +66,12 @@ The age is that of the newest archived record, just before the next backup compl
 | The same, with 20 shards at once instead of 8, and four fewer sequential round trips | 1.68 s | 3.6 s | 4.1 s |
 
 The first two rows differ in more than the compiler, so its gain is not isolated. The last change gained nothing here. It is kept for a store whose uploads take tens of milliseconds, which was not measured.
-One node probably limits the round by its pacing, which charges a whole chunk for each fetch. The follower used about 0.8 processors and 240 MiB.
+The pacing then charged a whole chunk for each fetch. With the returned bytes charged instead, three nodes on 14 processors, following into a directory, had 0.87 s, 2.9 s and 3.3 s in one run.
+That run differs in its store and its processors too, so the gain is not isolated. The follower used about 0.8 processors and 240 MiB.
 At 15,000/s, a restore of 503 MB from the store took 15.5 s on three processors. A verification of 2.2 GB took 41 s without the optimizing compiler, on one thread.
 
 `benchmarks/archive-soak.sh 4000 330` on three nodes and two shards killed or paused a node, one of two followers or the store every 6 to 20 s, and pruned. A node's directory stayed between 195 and 306 MiB from 90 s on.
-The archive verified, all 2,182,637 records read back through the nodes from offset 0, and a restored cluster passed the audit. That run had no key retention.
+The archive verified, all 2,182,637 records read back through the nodes from offset 0, and a restored cluster passed the audit. That run had no key retention; [later ones](old-archives.md#soaks) had.
 
 ## Open
 

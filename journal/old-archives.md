@@ -32,6 +32,20 @@ An earlier backup must not use a later chain, which lacks keys that its own hori
 A chain's ID is the key count at its start, so the size of its first copy is known after a restart. It is renewed when the later files outweigh that copy: each key is uploaded about twice, and the archive holds about three times the live index at most.
 Without a key retention, nothing is renewed, and a shard gains one key file for each snapshot. Only a follower renews, one shard in each pass, since merges wait for it.
 
+## Soaks
+
+`benchmarks/archive-soak.sh` on three nodes with 512 MiB heaps, beside SeaweedFS, mostly on three processors of a busy machine. Each shard retains 1 MB of records, and keys for two minutes. Every 75 s, it kills a node and a follower, pauses the store and a follower, and prunes.
+
+| Run | Disk of a node, maximum in each third | Its live heap | Result |
+| --- | --- | --- | --- |
+| 30 minutes at 2,000/s, 4 shards, UUIDv7 keys | 392, 365, 330 MiB | 86, 84, 84 MiB | The archive verified, all 6,503,626 records read back from offset 0, and the restored cluster passed the audit. `bench` failed, see below |
+
+That `bench` repeated keys after their retention, retried the resulting `KEY_EXPIRED` for good, and reported five violations of write availability; the three that it printed were after the load had ended. It now repeats only young keys. The keys of that run stayed below the 64 MiB that start a new chain.
+
+In a second run, with `createdAtMillis` at 3,500/s, a restarted node's process was gone after about two minutes, and the script deleted the logs. **The cause is unknown.** The script now keeps them after a failure. A repeat of 220 s on the same build lost no node.
+
+`ArchiveAgeScenarioTest` shows that a replacement copies less than twice as many bytes after ten times the archived history.
+
 ## Open
 
 - `verify`, `list`, `backup read` and the report of a plain `create` still hold all names.
