@@ -97,3 +97,10 @@ The keyed writes of an HTTP batch share one call per shard (`CallBatch`); that c
 Lookups and Resolves remain single calls, and were not timed again [since their floods](lookup-floods.md). They ran at 200,000 to 260,000 per second then.
 
 `EntryBuilder` now joins an entry in a buffer of the thread. That array was 340 of the proposal's 538 bytes in the table above.
+
+## What to try next
+
+- **Fewer packets.** In `national`, 12 transports have 324 connections, and nearly every call and reply is a packet of its own: by calculation about 86,000 batches and 30,000 reads per second.
+  If all batches of a thread left together every eighth of a round trip, a connection would send about 220 packets per second in place of 360, for 1.4 ms more of mean wait. That was not built.
+- **Shards that have lost history** could accept new keys in batches again once they are open, with one more lookup for the replay marker.
+- **Lookups and Resolves** could share calls in the same way. Today each takes a call and, for a lookup, a read round.
