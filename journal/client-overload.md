@@ -54,19 +54,22 @@ Only `OverloadTest` shows this rule's effect. The two runs above were not repeat
 
 ## The other shards
 
-With many shards, the slowest 1% stayed late for the whole overload. **The wrong guess was the node's window:** admitted transfers spent a median of 355 ms there, and 860 at p99, but 3.1 s at p99 in the client.
+In a run with 40 shards, the slowest 1% stayed late for the whole overload. **The wrong guess was the node's window:** admitted transfers spent a median of 355 ms there, and 860 at p99, but 3.1 s at p99 in the client.
 The hottest shard had the longest wait of only 2.3 s, since its limit began at once. Each slightly overloaded shard took many seconds to queue 2 s of work, and one of the 40 was always near that.
 
 So once a shard is overloaded, another needs only to have been saturated for 2 s, with more than 250 ms unsent. A burst of 1 s beside an overload still passes (`BacklogsTest`).
 
-Five nodes with the optimizing compiler shared 6 processors of a busy machine. `bench` offered 40,000 keyed transfers per second, 250,000 for 20 s, and 40,000 again. Each row is **one run**, with [batches](keyed-batches.md).
+Five nodes with the optimizing compiler shared 6 processors of a busy machine. `bench` offered 40,000 keyed transfers per second, 250,000 for 20 s, and 40,000 again. Each row is **one run**.
 
 | | commits/s during the 20 s | of those, later than 2 s | median of each second's p99 | seconds to recover |
 | --- | --- | --- | --- | --- |
-| each shard by itself | 149,000 | 387,000, or 13% | 2.9 s | 2 |
-| with this rule | 147,000 | 35,000, or 1.2% | 1.1 s | 1 |
+| before batches | 142,000 | 5.4% | 2.4 s | 1 |
+| with [batches](keyed-batches.md) | 146,000 | 4.7% | 1.2 s | 1 |
+| and the first exemption of a slowdown | 149,000 | 13% | 2.9 s | 2 |
+| and this rule | 147,000 | 1.2% | 1.1 s | 1 |
 
-In the last four seconds of the second run, the commit rate fell by a third, probably through the machine's other load, and the longest wait rose to 3.8 s.
+The first two rows were measured last. They suggest that **the exemption of a slowdown had made the third row worse**, by exempting slightly overloaded shards whose rate varied. This rule overrides that exemption.
+So its gain is from about 5% to 1.2%, in single runs. In the last four seconds of its run, the commit rate fell by a third, probably through the machine's other load, and the longest wait rose to 3.8 s.
 
 ## What it does not do
 

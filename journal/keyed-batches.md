@@ -41,6 +41,7 @@ A shard that has lost history or keys, or has keys of format 2, passes on every 
 Appends of one call usually commit in their order, but one that is passed on can overtake the others. No order was promised.
 
 `KeyedBatchScenarioTest` and `KeyedBatchingTest` check these. The simulator checks each part of a reply as it would the reply to a single append, and the seven seeded bugs `key-batch-*` fail directed scenarios.
+One checked run of `bench` sent 40,000 per second to random nodes of 8 shards, with 5% duplicates, through a kill, a pause and a restart of all nodes. Its 1.8 million commits had no violation and no refusal.
 
 ## Costs by stage
 
@@ -62,7 +63,7 @@ The last column also has validation and reservations on the record's bytes, and 
 | client: the library | 6.0; 2,299 | 4.9; 1,966 | 4.0; 1,624 |
 | its sockets, µs | 4.7 | 3.4 | 3.3 |
 
-The loops were as busy in each run, because they make smaller entries when they have time. **So this shows no gain of capacity.** The stages of a call were under a quarter of the loops' work:
+The loops were as busy in each run, because they make smaller entries when they have time. **So this shows no gain of capacity**, and [saturated nodes](client-overload.md#the-other-shards) committed 146,000 per second with batches against 142,000, in one run each. The stages of a call were under a quarter of the loops' work:
 apply and credits took 14 to 15 µs, and sockets 13 to 14. Validation of a batch now runs where the call is decoded, on an [I/O thread](io-threads.md) if the node has one.
 
 What remains is flat, and mostly cache misses: no method takes over 0.2 µs. Each record still has its array, its `KeyId` and its `Reply.Applied`.
