@@ -25,4 +25,8 @@ With ten accounts, ten pairs and one session, a shard's snapshot fell from 258,7
 
 ## What remains
 
+Three nodes with 2,000 shards each had 72 MiB of live objects when empty. After 36 s of uniform transfers at up to 10,000/s, one had 717 MiB for 209,000 pairs, of which 452 were arrays of `long`:
+100 pairs per shard touch a large part of its arenas' pages. Packing a page's used values would only postpone that by a few minutes, and was not built.
+That run had a p50 of about 300 ms on 14 processors of a busy machine. Credits were 11% of its loops, and half of that was receipts and acknowledgements, which such sparse pairs cannot share.
+
 Uniform traffic uses every pair in the end. A pair then takes about 350 bytes with the ledger's values, or 1.4 GB on a node with all 2,000 shards. Only a rule that forgets an acknowledged pair would bound that, and its number and hash must not be forgotten.
