@@ -66,6 +66,29 @@ fdf20e75 and 41a9dee1 alternated on 32 idle cores, with `targets.py --short`.
 
 **Five nodes show no gain in capacity beyond the noise**: 2% of the loop was the most to expect. `peak`'s credits are about 1 ms faster at p99, and still slower than 0.5.0's 9.9 ms.
 
+## Across regions
+
+Pacing ran by itself, with its longest interval at 20 ms and at 0: nine processes in three zones 20 ms apart, with TLS, 12 shards and 25,000 keyed transfers/s, which gives a pair the national rate.
+They had 14 processors of a busy machine, and were timed for 10 s. The rows are in the order of the runs, and none had a violation.
+
+| | Server cores | p50 ms | p99 | Credit p99 | Steal, s |
+| --- | --- | --- | --- | --- | --- |
+| paced | 5.45 | 76 | 151 | 307 | 26 |
+| not paced | 6.64 | 68 | 123 | 236 | 15 |
+| not paced | 6.30 | 74 | 147 | 275 | 23 |
+| paced | 5.57 | 71 | 140 | 274 | 10 |
+
+**Pacing saves 12 to 18% of the servers' processor time, and no run shows a shorter wait.** Credit p99 was 71 ms higher in the first pair of runs and equal in the second, where the steal was lower.
+It stays because a region's loss needs that headroom. A comparison on idle processors gave no result: its time limit was too short for the new version's two runs.
+
+In the second national run, the path of credits was 5.2% of a server's time, and 3.6% on its event loops.
+
+## Next
+
+- Compare 0, 20 and 40 ms of pacing on separate machines, where packets are the limit. By calculation, credits are at most 4,700 of a machine's 34,000 packets a second.
+- Let a held route join a frame that its peer gets anyway, and send receipts with the paced deliveries. Both save packets, and the first shortens the lag.
+- Credit lag with a region down has not been measured at full size with these changes.
+
 ## Not built
 
 | Option | Why not |
