@@ -17,6 +17,8 @@ import io.fencelog.harness.proxy.ProxyClient;
 import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.KeyedAppends;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.RecordBatch;
@@ -45,6 +47,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -177,15 +180,27 @@ class RequestFloodIT {
                 new Command.Append(
                         RecordBatch.encode(SESSION, 1, Collections.nCopies(RecordBatch.MAX_RECORDS, createPayload(0)))),
                 new Command.Resolve(SESSION, 1, RecordBatch.MAX_RECORDS),
+                createKeyedAppends(0),
                 new ChunkRequest.FetchSnapshot(0, 0, 0, 0)));
         for (Class<?> type : findRecordTypes(Request.class).distinct().toList()) {
-            requests.add((Request) createRecord(type, MAX_FIELD_BYTES));
+            requests.add(
+                    type == KeyedAppends.class
+                            ? createKeyedAppends(RecordBatch.MAX_BYTES / KeyedAppends.MAX_APPENDS - 64)
+                            : (Request) createRecord(type, MAX_FIELD_BYTES));
         }
         return requests;
     }
 
+    private static Request createKeyedAppends(int payloadBytes) {
+        byte[] payload = createPayload(payloadBytes).payload();
+        return new KeyedAppends(IntStream.range(0, KeyedAppends.MAX_APPENDS)
+                .mapToObj(index -> payloadBytes + "-" + index)
+                .map(key -> KeyedBatch.createAppend(KeyId.of(EMPTY_KEY, key), EMPTY_KEY, payload, key))
+                .toList());
+    }
+
     private static Stream<Class<?>> findRecordTypes(Class<?> type) {
-        return type.isRecord()
+        return !type.isSealed()
                 ? Stream.of(type)
                 : Stream.of(type.getPermittedSubclasses()).flatMap(RequestFloodIT::findRecordTypes);
     }

@@ -182,7 +182,7 @@ final class ClassScheduler {
     }
 
     private void addHeapBytes(QueuedCall call, int sign) {
-        long byteCount = sign * Math.max(call.payloadBytes, minCallHeapBytes);
+        long byteCount = sign * Math.max(call.payloadBytes, call.requestCount * minCallHeapBytes);
         heapBytes += byteCount;
         call.queue.heapBytes += byteCount;
         callCountsBySlot[call.slot] += sign;

@@ -8,8 +8,6 @@ import java.util.function.Consumer;
 
 /** A call from its arrival to its reply, which passes through it. */
 final class QueuedCall implements Consumer<Reply> {
-    /** The objects of each append in a batch, which can exceed its payload. */
-    private static final int APPEND_BYTES = 80;
 
     final CallQueue queue;
     final Message.Call message;
@@ -19,6 +17,9 @@ final class QueuedCall implements Consumer<Reply> {
 
     final int costBytes;
     final int payloadBytes;
+    /** Each append of a batch can take as much heap as a call of its own, for example while its key is reserved. */
+    final int requestCount;
+
     final long arrivalIndex;
     final long arrivalMillis;
     StageTimer timer = StageTimer.NONE;
@@ -38,10 +39,10 @@ final class QueuedCall implements Consumer<Reply> {
         this.costBytes = costBytes;
         this.arrivalIndex = arrivalIndex;
         this.arrivalMillis = arrivalMillis;
-        payloadBytes = message.request().getPayloadBytes()
-                + (message.request() instanceof KeyedAppends batch
-                        ? batch.getAppends().size() * APPEND_BYTES
-                        : 0);
+        payloadBytes = message.request().getPayloadBytes();
+        requestCount = message.request() instanceof KeyedAppends batch
+                ? batch.getAppends().size()
+                : 1;
     }
 
     @Override
