@@ -67,9 +67,11 @@ Five nodes with the optimizing compiler shared 6 processors of a busy machine. `
 | with [batches](keyed-batches.md) | 146,000 | 4.7% | 1.2 s | 1 |
 | and the first exemption of a slowdown | 149,000 | 13% | 2.9 s | 2 |
 | and this rule | 147,000 | 1.2% | 1.1 s | 1 |
+| the final rules, with the release's other changes | 134,000 | 4.0% | 1.4 s | 1 |
+| the same again | 161,000 | 0.4% | 1.2 s | **3** |
 
-The first two rows were measured last. They suggest that **the exemption of a slowdown had made the third row worse**, by exempting slightly overloaded shards whose rate varied. This rule overrides that exemption.
-So its gain is from about 5% to 1.2%, in single runs. In the last four seconds of its run, the commit rate fell by a third, probably through the machine's other load, and the longest wait rose to 3.8 s.
+The first two rows were measured after the next two. They suggest that **the exemption of a slowdown had made the third row worse**, by exempting slightly overloaded shards whose rate varied. This rule overrides that exemption.
+So its gain is from about 5% to between 0.4 and 4%, which these few runs barely show, and one of three missed the recovery in 1 s. In the last four seconds of the fourth run, the commit rate fell by a third, probably through the machine's other load, and the longest wait rose to 3.8 s.
 
 ## What it does not do
 
