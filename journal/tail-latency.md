@@ -143,7 +143,7 @@ shard. The adaptive timeout stays for a machine on which all nodes stall, which 
 
 ## Implementation in 0.5.0
 
-On Linux, a node divides its processors between event loops and HTTP calls (half; [since raised](io-threads.md#measurements)), WAL writers (3/16) and all other threads, so that a
+On Linux, a node divides its processors between event loops and HTTP calls (half; [since raised](io-threads.md)), WAL writers (3/16) and all other threads, so that a
 commit does not wait behind a compiler or collector thread. It does so if the machine has four processors for each node on it
 and four more, and suspends the division while its threads wait for processors. While it lasts, a busy event loop polls for up to 0.5 ms
 before it sleeps. `taskset` selects the processors to divide;
