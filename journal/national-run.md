@@ -51,3 +51,42 @@ One server's process used 3.0 cores with a region down: 79% on its three event l
 ## The second run
 
 **Question.** Do I/O threads, keyed batches, paced entries and credits, the wider delegation, fewer snapshots and handovers, and a paced catch-up meet the waits at full size? What limits them next?
+
+The method was the same, on 2937d5e4 and other machines. **Their hosts withheld far more time**: 33 to 47% from one server that the bare majority needed, and up to 27% from the others. So the two runs compare in processor time and counts, and not in their tails.
+The check found no violation in 209 million operations.
+
+| | p50 ms | p99 ms | p99.9 ms | Maximum | Credit lag p99 | Refused by the client |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the whole run**, 299,944/s | 80 | 636 | 4,723 | 11,428 | 1,236 | 20,793 |
+| three regions, first 90 s | 73 | 145 | 180 | 590 | 275 | 0 |
+| the next 62 s | 80 | 356 | 451 | 1,351 | 556 | 0 |
+| the 10 s after the cut | 100 | 810 | 923 | 2,742 | 1,246 | 0 |
+| two regions, first 98 s | 100 | 361 | 457 | 11,428 | 582 | 20,793 |
+| two regions, the rest | 77 | 177 | 221 | 2,497 | 306 | 0 |
+| the 34 s after the return | 83 | 212 | 283 | 524 | 398 | 0 |
+| afterwards | 80 | 216 | 286 | 836 | 399 | 0 |
+
+| One server with three regions up | First run | Second run |
+| --- | --- | --- |
+| cores of its three event loops | 2.26 | 0.93 |
+| of its I/O threads; its apply threads | none | 0.78; 0.34 |
+| of its process | 3.0 | 2.6 |
+| disk writes, MB/s | about 300 | about 170 |
+| mean confirmation of the whole run, ms | 23.2 | 13.5 |
+
+The return no longer filled a disk or refused a transfer. No node was behind its loop, so **the network became the limit**: under this load a bare TCP handshake took 8 ms within a region and 23 to 31 ms between regions, at the median.
+A server sent 34,000 packets/s of 1.2 KB, and the two processes that carry its virtual network took 1.4 cores.
+
+Two runs of 80 s with 12 million accounts followed on the same machines, in which a minimum interval between a connection's flushes changed every 10 s.
+
+| Nodes per machine | Packets/s of the quietest server, without and with an interval of 5 ms | p50 ms | p99 ms | Busiest loop computes |
+| --- | --- | --- | --- | --- |
+| 3 | 34,000 to 39,000; 20,000 to 21,000 | 73 | 220 | 47% |
+| 1 | 12,000 to 13,000; 7,000 | 61, 66 and 124 | 156, 176 and 434 | 83% |
+
+The second row lists each generator, because one started 10 s late. The slow one lost 81 ms in the network, and the others about 20. The interval made no difference beyond the noise.
+**One node per machine now carries the rate** with a third of the packets, where its loop was saturated at 200,000/s before. It has no headroom for a region's loss.
+
+## The third run
+
+**Question.** Do two nodes per machine, which halve the pairs of nodes and leave the loops headroom, meet the waits at full size?
