@@ -43,7 +43,7 @@ Two more came from reasoning about a key that is in the log twice, and have scen
 - A Resolve with a later time can fence an expired key, and the original caller's retry would then get never. A fence now stores its time, and an earlier, expired one gets `KEY_EXPIRED`.
 - A restoration would read the expired first verdict of a reused key before the second, and keep it. So it skips expired verdicts.
 
-Twelve seeded bugs in `simulator/mutants/` each remove one of these rules.
+Thirteen seeded bugs in `simulator/mutants/` each remove one of these rules.
 
 ## Limits
 

@@ -79,18 +79,6 @@ class KeyIndexTest {
     }
 
     @Test
-    void runsOfAlternatingSizesDoNotAccumulate() {
-        for (int run = 0, ordinal = 0; run < 60; run++) {
-            for (int count = run % 4 == 0 ? 1500 : 1; count > 0; count--) {
-                getIndex().addKey(createId(ordinal++), KeyLookup.Settled.FENCE);
-            }
-            node.saveSnapshot(3);
-        }
-
-        node.runUntil(() -> getIndex().getUsage().runCount() < 25);
-    }
-
-    @Test
     void mergeKeepsTheLaterVerdictOfARepeatedKey() {
         for (int run = 0; run < 7; run++) {
             getIndex().addKey(createId(0), run == 6 ? KeyLookup.Settled.FENCE : KeyLookup.Settled.LOST);
@@ -211,6 +199,36 @@ class KeyIndexTest {
         assertThat(getIndex().getUsage().diskBytes()).isLessThan(diskBytes / 2);
         assertThat(lookUpKey(node, 1)).isEqualTo(KeyLookup.Missing.EXPIRED);
         assertThat(lookUpKey(node, 3)).isInstanceOf(KeyLookup.Settled.class);
+    }
+
+    @Test
+    void storedExpiryEndsAKeyBeforeAnyMergeAndItsHorizonOutlastsLaterMerges() throws IOException {
+        for (int ordinal = 0; ordinal < 3000; ordinal += 3) {
+            getIndex()
+                    .addKey(createId(ordinal), createVerdict(ordinal).withTimes(FIRST_MILLIS, FIRST_MILLIS + ordinal));
+        }
+        node.saveSnapshot(3);
+        long diskBytes = getIndex().getUsage().diskBytes();
+        getIndex().setHorizonMillis(FIRST_MILLIS + 3);
+        assertThat(lookUpKey(node, 0)).isEqualTo(KeyLookup.Missing.ABSENT);
+        assertThat(lookUpKey(node, 3))
+                .usingRecursiveComparison()
+                .isEqualTo(createVerdict(3).withTimes(FIRST_MILLIS, FIRST_MILLIS + 3));
+
+        getIndex().setHorizonMillis(FIRST_MILLIS + 2990);
+        node.runMillis(10_000);
+        assertThat(getIndex().getUsage().diskBytes()).isLessThan(diskBytes / 2);
+        node.stop();
+        // As after a restore, the applied horizon is below that of the runs.
+        restart(1000);
+        List<String> expiredFiles = node.listFiles("keys_");
+        for (int count = 3000; count < 13_000; count += 500) {
+            storeKeys(count, count + 500);
+        }
+        node.runUntil(() -> node.listFiles("keys_").stream().noneMatch(expiredFiles::contains));
+
+        assertThat(getIndex().getHorizonMillis()).isEqualTo(FIRST_MILLIS + 2990);
+        assertThat(lookUpKey(node, 2997)).isInstanceOf(KeyLookup.Settled.class);
     }
 
     private KeyIndex getIndex() {

@@ -139,6 +139,22 @@ class KeyLossScenarioTest extends KeyScenario {
     }
 
     @Test
+    void createdAtMillisCountsAsTheTimeOfAnAbandonedKey() {
+        KeyedPayment unsent = createKeyed().withTime(getWallMillis());
+        long timeMillis = getWallMillis() + 100_000;
+        KeyedPayment payment =
+                commitKeys(1, () -> createKeyed().withTime(timeMillis)).get(0);
+        abandonTrimmedKey(payment);
+        events.runFor(timeMillis - getWallMillis());
+
+        assertThat(awaitAnswer(sendCall(1, payment.createAppend()))).isEqualTo(ErrorCode.HISTORY_LOST);
+        events.runFor(61_000);
+        commitKeys(1, () -> createKeyed().withTime(getWallMillis()));
+        acceptLoss();
+        assertThat(awaitAnswer(sendCall(1, unsent.createAppend()))).isEqualTo(ErrorCode.HISTORY_LOST);
+    }
+
+    @Test
     void acceptedLossStillRefusesAKeyFromBeforeTheAbandonment() {
         KeyedPayment unsent = createOrdered();
         KeyedPayment payment = commitKeys(1, this::createOrdered).get(0);
