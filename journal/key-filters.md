@@ -17,8 +17,8 @@ Each new key then costs *bytes per key of the structure* × *stored keys* / *key
 | --- | --- | --- |
 | A. 0.5.0: a filter per run | one per run whose filter is not in memory | |
 | B. [Leveled](../experiments/leveled-key-runs.patch): all runs of a shard are merged into one when memory fills | 1 | 58 B × 500 / 51 = 570 B per key |
-| C. **Kept:** the runs stay as they are, with one filter in memory and one on disk | 1 | 2.3 B × 500 / 87 = 13 B per key |
-| D. Not built: as C, with a fingerprint and a run number per key in place of the Bloom filter | 1, and 4 for a stored key | about twice C, and twice its page cache |
+| C. The runs stay as they are, with one filter in memory and one on disk | 1 | 2.3 B × 500 / 87 = 13 B per key |
+| D. **Kept:** as C, with a [fingerprint and a run's tag](#d-the-disk-filter-names-the-run) per key in place of the Bloom filter on disk | 1, and 5 for a stored key | 1.4 times C, and 1.4 times its page cache |
 
 A, B and C were measured on three processors of a busy machine, once each, with 50 million keys and a tenth of the default budget. The figures are of the second step, which is 120 s long:
 
@@ -44,9 +44,9 @@ B's writes grow with the whole index, and its one filter is spread over the run'
 - **Coverage is a list of runs, not a range of ordinals.** A range was the first idea. But a recovery gives the same ordinals to other keys, a fetch fills a range below the filters,
   and a damaged run returns: each would have made a settled key absent. A run that the list does not name is searched, and then added.
 - The heap has 256 rows of each group table, and up to 1,024 of a run above 8 GiB. The rest is read with the run.
-- Lookups go to the readers in batches of up to 64. One reader takes a batch, and wakes others only while reads take as long as a device's.
+- Lookups go to the readers in batches. One reader takes a batch, and wakes others only while reads take as long as a device's.
 
-## Measurements
+## Measurements of C
 
 The index by itself, with `aged measure`: 200 million keys and 60 MiB, which is the ratio of 500 million keys and the default budget. Each figure is one closed-loop run on three processors of a
 busy machine. *Cold* evicts every file above 4 MiB from the page cache each 100 ms.
@@ -88,15 +88,47 @@ benchmarks/keys/aged /data/aged load 2000000 random
 to 96,000 keys per second. The remaining gap was not profiled. The aged node's merges, its readers and the extra iteration are candidates, and a measurement lasts only 15 s.
 With 200 million keys on a busy machine, the medians were 87% and 90%. The commit latency of an aged cluster, and a node whose page cache is too small, are not measured.
 
+## D: the disk filter names the run
+
+With C, a stored key and each false positive read a filter page of every newer run, and [wider merges](key-index-cost.md) leave more runs. C's disk filter is that of commit `f6c8633e`.
+
+- A page has 256 buckets, and a key has 16 bits in one: an 11-bit fingerprint and a 5-bit tag. A bucket that does not fit matches every tag, so an overflow costs reads and never an answer.
+- **A run's coverage has the mask of its tags**, and a merge joins the masks. Tags for ranges of ordinals were the first idea, but the newest range would span many small runs.
+- A spill rewrites every entry anyway, so it numbers the tags again, and drops those of runs that are gone. Beyond 32 runs, small neighbors share a tag.
+
+With 200 million keys and 60 MiB, once each, after 25 s at 170,000 new keys/s on a busy machine:
+
+| per key | C, with 19 runs per shard | D, with 22 |
+| --- | --- | --- |
+| page reads for a stored key | 9.6 | **4.8** |
+| device reads for a stored key, cold; p50 | 7.2; 4.8 ms | 4.4; 3.9 ms |
+| page reads for a new key | 1.009 | 1.011 |
+
+### One node with 500 million keys, and keyed batches
+
+The method is that of C, with 4 million keys per load, on commit `c03e3bab` for both nodes. Each run started its node again. The aged node's disk filters took 1.7 GB, and were built in 90 s without load beforehand.
+
+| three runs, in turn | new node | aged node | aged / new |
+| --- | --- | --- | --- |
+| thousand keys per second | 333, 319, 346 | 290, 253, 356 | 87%, 79%, 103% |
+| p50 at 50,000/s, ms | 0.74, 0.72, 0.69 | 0.87, 0.87, 0.92 | |
+| p99 | 9.1, 7.9, 5.6 | 6.8, 7.7, 7.9 | |
+| p99.9 | 46, 30, 24 | 23, 33, 29 | |
+
+**The ratio of the medians is 87%, so the goal of 90% is not shown.** The runs differ by more than that gap. Both nodes are twice as fast as with C's commit, mostly through
+[batches](keyed-batches.md). Age adds 0.15 ms to the p50, and nothing measurable to the tail. The capacity while filters are first built, and with too small a page cache, was not measured again.
+
 ## What stands in the way
 
-- **A stored key costs more than before**: a filter page for each newer run, and a table page for each large one. That grows with the logarithm of the keys, and is not constant. So does a false positive.
-  Retries are nearly always of the newest runs. Layout D would bound it.
-- **A spill rewrites the whole disk filter.** With at least one byte of `keyMemoryBytes` per 32 keys, that is at most 130 bytes per new key. With less, it grows in proportion; once spills fall behind,
+- **The read of a cached page.** On a busy machine, with 200 million keys, a node's readers took 4 to 5 µs per new key, and its event loop 2.9 µs instead of 2.5. A `pread` with its checksum takes 1.75 µs by itself, and 1.5 µs for
+  256 bytes, so smaller pages would gain little. Before readers took batches of 256 and ignored a single slow search, their wake-ups and contention made that 6 to 7 µs.
+- A mapped page takes 0.85 µs, or 0.4 µs for 1 KiB. It was not built: a Java thread in a page fault cannot reach a safepoint, so a slow disk would stall the event loop at the next one.
+- A shard with a disk filter passes every random key to a reader, which adds an iteration of the event loop to its latency. `preadv2` with `RWF_NOWAIT` on the loop would avoid that, but put the 1.5 µs on the busiest thread.
+- **A spill rewrites the whole disk filter.** With at least one byte of `keyMemoryBytes` per 32 keys, that is at most 175 bytes per new key. With less, it grows in proportion; once spills fall behind,
   the memory filters overfill, and lookups search the recent runs. A second disk filter would trade that for a second read.
-- A shard with a disk filter passes every random key to a reader, which adds an iteration of the event loop to its latency. `preadv2` with `RWF_NOWAIT` on the loop would avoid that for cached pages, and is untried.
-- One merge runs at a time, so small ones wait for a large one. A flush has only about 12,000 keys; larger memory tables would save one rewrite of each key.
-- The event loop still allocates the ID, the callback and a search per lookup. The cache misses of the memory filter could overlap in a batch, which is untried.
+- The memory filter has no tags, so a recent stored key reads a page of each newer run. The memory budget bounds those runs, not the size of the index.
+- One merge runs at a time, so small ones wait for a large one.
+- A memory filter takes less memory per key than the page cache of a disk filter. A default budget that follows the machine's memory instead of the heap would avoid the read up to about 500 million keys, and is untried.
 
 ## Wrong guesses
 
@@ -105,3 +137,4 @@ With 200 million keys on a busy machine, the medians were 87% and 90%. The commi
 - The first cold runs showed 0.13 device reads per key. The eviction had not finished its first pass over the files.
 - With one growth factor, all shards outgrew their disk filters in the same spill. A run that was merged from both filters also counted twice, which made that happen early.
 - A seeded bug that skips the copy of the old disk filter survives the simulator's scenario, probably because its small runs all merge, so that each spill reads every key. `KeyFilterTest` finds it.
+  The same holds for one that keeps the old tags in a spill.
