@@ -30,6 +30,9 @@ So a node whose loop hangs still falls silent, and those classes did not change.
   and an I/O thread that is behind joins those of a connection into one record and packet.
 - **Without an I/O thread, the same code runs on the loop**, and a hand-off is a method call.
 
+Decoding for clients could starve the peers on a shared thread. So 200 connections sent `Describe` calls to one node of three, as fast as it read them, for 11 s on a busy machine.
+With 0, 1 and 2 I/O threads there was no election, and the node closed 117, 67 and 0 of them; one run each.
+
 One trap: the loop may see a Hello after the I/O thread has closed the socket and emptied its pipeline. The caller's role was read from that pipeline, and a pipeline without TLS means every right.
 So a connection now keeps its TLS handler from the start.
 
