@@ -98,6 +98,8 @@ public final class NodeLoop extends PollingLoop {
     /** Closes every socket and waits for the threads to end. Called from another thread. */
     public void stop() {
         halted = true;
+        // The loop may be passing a socket to an I/O thread.
+        awaitQueuedTasks();
         ioThreads.stop();
         stopThread();
     }

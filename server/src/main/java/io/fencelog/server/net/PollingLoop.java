@@ -37,7 +37,16 @@ public class PollingLoop extends SingleThreadIoEventLoop {
 
     /** Closes the loop's sockets and waits for its thread to end. Called from another thread. */
     final void stopThread() {
+        // A socket that is registered during the shutdown would stay open.
+        awaitQueuedTasks();
         shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** Called from another thread. */
+    final void awaitQueuedTasks() {
+        if (!isShuttingDown()) {
+            submit(() -> {}).awaitUninterruptibly();
+        }
     }
 
     @Override

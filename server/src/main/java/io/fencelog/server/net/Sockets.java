@@ -116,6 +116,11 @@ public final class Sockets {
                 .handler(new SimpleChannelInboundHandler<Channel>() {
                     @Override
                     protected void channelRead0(ChannelHandlerContext context, Channel socket) {
+                        if (loop.isHalted()) {
+                            // Its I/O thread may have ended.
+                            socket.unsafe().closeForcibly();
+                            return;
+                        }
                         Hello hello = createHello(minWireVersion, TrafficClass.CONTROL, false);
                         acceptSocket(socket, threads.get(), hello, maxFrameBytes, connections.get());
                     }

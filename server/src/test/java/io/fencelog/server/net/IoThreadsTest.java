@@ -3,13 +3,17 @@ package io.fencelog.server.net;
 import static io.fencelog.server.net.BlockingConnection.openClient;
 import static io.fencelog.server.net.TestNode.takeNext;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.protocol.Message;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.server.config.Limit;
 import io.netty.channel.Channel;
+import java.io.EOFException;
 import java.io.IOException;
+import java.net.SocketException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
@@ -84,6 +88,19 @@ class IoThreadsTest {
                 assertThat(takeNext(node.calls).call().callId()).isEqualTo(callId);
             }
             sender.get();
+        }
+    }
+
+    @Test
+    void haltedLoopPassesNoSocketToItsThreads() throws Exception {
+        try (TestNode node = startNode(1, 1, 1)) {
+            node.loop.halt(new IllegalStateException("broken invariant"));
+            takeNext(node.fatalErrors);
+
+            try (BlockingConnection client = BlockingConnection.open(node.clientAddress)) {
+                assertThatThrownBy(() -> client.exchangeHello(NodeInfo.NO_NODE))
+                        .isInstanceOfAny(EOFException.class, SocketException.class);
+            }
         }
     }
 
