@@ -54,7 +54,7 @@ So a connection now keeps its TLS handler from the start.
 | server cores, with polling | 7.4 | **17.5** | 7.1 | 9.6 |
 
 **The goal of 2.5 times the model is missed: it is about 4.1 times**, and 1e01aa45's 3.0 ms is not reached either. The gain costs processors: shorter iterations send more packets, and threads with a processor of their own poll.
-On 16 cores nothing polls, and the gain is within the noise, for a third more processor time. Separate 4-core machines, and three nodes on 8 cores, were not measured.
+On 16 cores nothing polls, and the gain is within the noise, for a third more processor time. Separate 4-core machines were not measured.
 
 `peak`, in one run of 36 s after 10 s that mixes the variants below, had a p50 of 1.30 ms, a p99.9 of 5.4 ms and a credit p99 of 6.9 ms, against 1.55, 12 and 9.9 for 0.5.0 in shorter runs.
 That includes the cheaper credits and confirmation. The cause of its [earlier regression](time-breakdown-0.6.0.md#every-run) was not found.
@@ -125,6 +125,21 @@ With two threads and joined flushes, a to c together had 3.4 ms against 2.9. On 
 | a status every 200 ms instead of 50 | 3.72, 3.08 | 1.29 | noise |
 | those three | 3.38, 3.18 | 1.25 | |
 | workers take every awaited entry | 4.41, 3.68 | 1.52 | worse |
+
+## Fewer packets between regions
+
+In the [national workload](national-run.md), a machine's three loops took 0.93 cores, where they had taken 2.3, beside 0.78 for I/O threads and 0.34 for apply workers. That build had other savings too.
+Each machine then sent 34,000 packets a second, and its virtual network seemed to be the limit. So [a switch](../experiments/flush-interval-switch.patch) set a least interval between the flushes of a connection,
+in two rounds of 10 s phases on nine machines. The hosts withheld 1 to 38% of the machines' time, so the tails are noise.
+
+| interval for peers; for clients, ms | thousands of packets a second, on the quietest machine | p50 ms | median of the seconds' p99 |
+| --- | --- | --- | --- |
+| none | 34, 39 | 75, 69 | 184, 165 |
+| 2.5; none | 26, 25 | 76, 72 | 196, 182 |
+| 2.5; 2.5 | 24, 24 | 72, 77 | 149, 215 |
+| 5; 5 | 21, 20 | 72, 70 | 223, 154 |
+
+Up to 45% fewer packets did not shorten the wait, so it was not kept. [paced-flushes.patch](../experiments/paced-flushes.patch) derives the interval from each peer's round trip; it has tests, but was not timed.
 
 ## What stands in the way
 
