@@ -104,6 +104,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [More threads for one node](threads.md)
 - [Periodic work on the event loop](loop-stalls.md)
 - [The cost of many shards](idle-shards.md)
+- [Snapshots and deletions of large states](snapshot-volume.md)
 - [The state of an idle shard](idle-state.md)
 - [Sockets, TLS and decoding on I/O threads](io-threads.md)
 - [Windows in place of refusals](flow-control.md)
@@ -141,6 +142,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The load generator and the checker](bench.md)
 - [Load from several machines](several-generators.md)
 - [Nine machines in three regions](regions-first-run.md)
+- [The national workload at full size](national-run.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Where the time goes in 0.6.0](time-breakdown-0.6.0.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)

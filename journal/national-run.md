@@ -85,7 +85,7 @@ Two runs of 80 s with 12 million accounts followed on the same machines, in whic
 | 1 | 12,000 to 13,000; 7,000 | 61, 66 and 124 | 156, 176 and 434 | 83% |
 
 The second row lists each generator, because one started 10 s late. The slow one lost 81 ms in the network, and the others about 20. The interval made no difference beyond the noise.
-**One node per machine now carries the rate** with a third of the packets, where its loop was saturated at 200,000/s before. It has no headroom for a region's loss.
+**One node per machine now carries the rate** with a third of the packets, where its loop was saturated at 200,000/s before. That leaves little headroom for a region's loss.
 
 ## The third run
 
