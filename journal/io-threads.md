@@ -59,6 +59,12 @@ On 16 cores nothing polls, and the gain is within the noise, for a third more pr
 `peak`, in one run of 36 s after 10 s that mixes the variants below, had a p50 of 1.30 ms, a p99.9 of 5.4 ms and a credit p99 of 6.9 ms, against 1.55, 12 and 9.9 for 0.5.0 in shorter runs.
 That includes the cheaper credits and confirmation. The cause of its [earlier regression](time-breakdown-0.6.0.md#every-run) was not found.
 
+## Faults
+
+On 14 processors of a busy machine, without the class archive: `chaos random --scale 0.3 --idempotency-keys random` passed once with one I/O thread and once with two.
+`production` with TLS at 8,000/s and two I/O threads, with a kill, a pause and then a kill of all nodes, **failed**: after the last, 11 shards stalled for over 5 s, the longest for 5.3 s. No answer was wrong.
+The five starts took 2.9 to 3.2 s each. That run was not repeated, so it does not show whether the I/O threads lengthen a restart.
+
 ## Choosing the number of threads
 
 One idle 32-core virtual machine, five nodes and a million accounts; one run each of 24 s, after 18 s for `production` and 12 s for `peak`. Variants alternated each second within these runs, so the figures mix them.
