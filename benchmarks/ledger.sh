@@ -16,12 +16,12 @@ run_bench() {
 }
 
 fencelog cluster up --base-port "$base_port" >/dev/null
-run_bench '"durationSeconds": 24, "warmupSeconds": 10, "readsPerWrite": 0, "rate": [{"writesPerSecond": 100000}]'
+run_bench '"durationSeconds": 20, "warmupSeconds": 10, "readsPerWrite": 0, "rate": [{"writesPerSecond": 100000}]'
 curl -s "http://127.0.0.1:$((base_port + 11))/metrics" | grep -E '^fencelog_state_(limit_)?bytes'
 [[ ${2:-} != transfers ]] || exit 0
 
 # Each of these accounts gets 50 entries in 20 s, nearly all in different blocks.
-run_bench '"durationSeconds": 55, "warmupSeconds": 25, "accounts": 20000, "zipfExponent": 0' &
+run_bench '"durationSeconds": 48, "warmupSeconds": 25, "accounts": 20000, "zipfExponent": 0' &
 sleep 5
 java -cp "$installation/lib/*:$installation/cli/target/runtime/*" "$benchmarks/calls/StatementCost.java" \
   "127.0.0.1:$((base_port + 10))" 20000 40 25
