@@ -61,6 +61,8 @@ Shenandoah reported 153 used bytes per hold after `System.gc()`; the 104 are the
 
 In both runs the sampled accounts had no hold left after those 10 s. The noise is larger than the difference between 32 and 128 releases, so the limit stayed at 128.
 
+With [links](ledger-statements.md), three rounds of 300,000 payments on five nodes and 14 cores gave ratios of 1.73, 1.93 and 2.18.
+
 `CardCost` then placed ten million holds on one node with a 4 GiB heap and all 40 shards, which shared three busy processors with the client. Its live heap was 1.26 GB, and its state 49% of the limit.
 All expired at once, and the sampled accounts were free after 26 s. At 2,000 transfers/s, p50, p99 and the maximum were 3.5, 72 and 107 ms before, and 23, 75 and 108 ms in the first 9 s of the expiry.
 

@@ -34,7 +34,7 @@ The sizes now lie beside the directory. `ApplyCost 16 400`, raised to format 5, 
 | With the size beside the directory, which is built | 2,289 | 1,672 |
 | The same, with a third line prefetched | 2,215 | 1,680 |
 
-The third line was within the noise. Not tried: reading and writing a balance in one probe, where it takes two.
+The links thus add 0.2 to 0.3 µs on each of five replicas, which is about 3% of the 46 µs of a transfer by calculation. The third line was within the noise. Not tried: reading and writing a balance in one probe, where it takes two.
 
 ## The links
 
