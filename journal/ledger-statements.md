@@ -65,6 +65,9 @@ The reader looks the key up instead, with one call for each source shard. That i
 The guess that the 50 blocks would dominate was wrong. The statement waits for the slowest of about 19 calls. Those calls also waited behind the chain in the disk's queue of scans, so reads of up to four records now bypass it;
 that machine's noise hid any gain. With one shard, 1.8 GB of log and no load, statements across 26 segments took 5.7 ms at p50 and 15 ms at p99.
 
+**The goal of 20 ms at p99 under load is not shown.** `benchmarks/ledger.sh` ran once on 14 cores of a machine with a load average of 50 to 90. Beside 25,000 keyed transfers/s, 40 statements/s took 19 ms at p50 and 97 ms at p99,
+where a balance took 2.2 and 29 ms, and a transfer 4.6 and 50 ms. No run on an idle machine has measured them, nor the capacity with and without links. The state of 12 million accounts was 387 MB in that run, 68% of the limit.
+
 ## The feed
 
 | Option | Verdict |
