@@ -34,7 +34,7 @@ The sizes now lie beside the directory. `ApplyCost 16 400`, raised to format 5, 
 | With the size beside the directory, which is built | 2,289 | 1,672 |
 | The same, with a third line prefetched | 2,215 | 1,680 |
 
-The third line was within the noise. Not tried: reading and writing a balance in one probe, where it takes two.
+The links thus add 0.2 to 0.3 µs on each of five replicas, which is about 3% of the 46 µs of a transfer by calculation. The third line was within the noise. Not tried: reading and writing a balance in one probe, where it takes two.
 
 ## The links
 
@@ -64,6 +64,9 @@ The reader looks the key up instead, with one call for each source shard. That i
 
 The guess that the 50 blocks would dominate was wrong. The statement waits for the slowest of about 19 calls. Those calls also waited behind the chain in the disk's queue of scans, so reads of up to four records now bypass it;
 that machine's noise hid any gain. With one shard, 1.8 GB of log and no load, statements across 26 segments took 5.7 ms at p50 and 15 ms at p99.
+
+**The goal of 20 ms at p99 under load is not shown.** `benchmarks/ledger.sh` ran once on 14 cores of a machine with a load average of 50 to 90. Beside 25,000 keyed transfers/s, 40 statements/s took 19 ms at p50 and 97 ms at p99,
+where a balance took 2.2 and 29 ms, and a transfer 4.6 and 50 ms. No run on an idle machine has measured them, nor the capacity with and without links. The state of 12 million accounts was 387 MB in that run, 68% of the limit.
 
 ## The feed
 
