@@ -42,6 +42,13 @@ inject_fault() {
   esac
 }
 
+check_nodes() {
+  local directory
+  for directory in cluster/node-*; do
+    kill -0 "$(cat "$directory/pid")" || { tail -n 40 "$directory/server.log" && return 1; }
+  done
+}
+
 # Prints the second, and the MiB of node 1's directory and of its live heap.
 sample_node() {
   echo "$SECONDS $(du -sm cluster/node-1/data 2>/dev/null | cut -f1)" \
@@ -75,6 +82,7 @@ bench=$!
 end=$((SECONDS + seconds))
 for ((step = 0; SECONDS < end; step++)); do
   sleep 6
+  check_nodes
   inject_fault "$step"
   ((step % 5 != 4)) || sample_node | tee -a samples
 done

@@ -39,10 +39,12 @@ Without a key retention, nothing is renewed, and a shard gains one key file for 
 | Run | Disk of a node, maximum in each third | Its live heap | Result |
 | --- | --- | --- | --- |
 | 30 minutes at 2,000/s, 4 shards, UUIDv7 keys | 392, 365, 330 MiB | 86, 84, 84 MiB | The archive verified, all 6,503,626 records read back from offset 0, and the restored cluster passed the audit. `bench` failed, see below |
+| 12 minutes at 3,500/s, 2 shards, random keys with `createdAtMillis` | 261, 252, 289 MiB | 90, 89, 93 MiB | No violation. The archive verified, all 3,980,353 records read back, and the restored cluster passed the audit. One shard started a new chain of keys, with 24 MB, and a prune deleted its first |
 
 That `bench` repeated keys after their retention, retried the resulting `KEY_EXPIRED` for good, and reported five violations of write availability; the three that it printed were after the load had ended. It now repeats only young keys. The keys of that run stayed below the 64 MiB that start a new chain.
 
-In a second run, with `createdAtMillis` at 3,500/s, a restarted node's process was gone after about two minutes, and the script deleted the logs. **The cause is unknown.** The script now keeps them after a failure. A repeat of 220 s on the same build lost no node.
+In another run, with `createdAtMillis` at 3,500/s, a restarted node's process was gone after about two minutes, and the script deleted the logs. **The cause is unknown.** The kernel had killed no process for memory. The script now checks every node at each step, and keeps the logs after a failure.
+The same build lost no node in 27 further restarts: three of a repeat, five of one with shorter pauses, and 19 of a loop that only killed nodes. Nor did the later build of the table's second row.
 
 `ArchiveAgeScenarioTest` shows that a replacement copies less than twice as many bytes after ten times the archived history.
 
