@@ -81,3 +81,5 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.
 - With random routing, a slow node without leaders still forwards its share of the calls.
+- With steps of half the rate, one run of the local variant had a median p99 of 49 ms, while its host withheld 203 processor seconds in 72 s. But p99 was 0.8 to 4 s in the samples of the first 15 s, and 258 ms before the fault, so the goal of 3 s is not shown.
+  The nodes ended with 6, 16, 6, 11 and 0 leaders. One step can give a single target several shards, which may be the cause.

@@ -22,7 +22,11 @@ With regions 20 ms apart, a commit takes one round trip, and a caller whose lead
 
 `RegionScenarioTest` runs nine simulated nodes in three zones, with five seeded bugs. A reply costs 2 ms there. p50 is 27 ms with callers in the zone, and 35 ms without one of its machines.
 
+One local run had six nodes in three zones behind the proxy, on 14 processors of a busy machine, at 25,000 keyed transfers/s without TLS. The seconds' p50 was 31 to 39 ms before the fault, and 27 to 43 after the leaders' return.
+Pausing the preferred zone for 10 s stopped no shard for more than 423 ms, and p50 was about 50 ms meanwhile. The leaders were back 10 s after the pause, no wait of the return exceeded 262 ms, and no node handed a shard over.
+
 ## What remains
 
+- **The goal of 30 ms is not shown on nine nodes.** `benchmarks/targets.py preferred-region` measures it; its only run was cut off after 95 s on an overloaded host.
 - A node that settles just below its capacity can hand a shard over tens of seconds later. Nine nodes moved their last shard 57 s after a step of the load.
 - The random mixes of the simulator have no zones.

@@ -47,3 +47,10 @@ Nodes that `fencelog server` starts keep C2. The effect of the additional snapsh
 - In `sessions-restart`, `bench` takes 2 to 4.6 of the 8 cores during the restart, 44% of that in its collector.
 - A follower that the overload had left behind loaded 78 MB of log instead of 20 to 25, and was still elected for 8 shards.
 - `old-disk` still drains slowly: it averaged 11,300, 9,400 and 15,700 commits a second in the first column, and 17,100, 11,100 and 9,400 in the last. That is not traced.
+
+## During the work on 0.6.0
+
+Alone on 8 processors of a busy machine, one run each stalled for 3.1 s in `keys-restart` and 4.0 s in `sessions-restart`.
+Later code then ran three times beside three other clusters, each on 8 of 32 cores, while the host withheld 1,302, 575 and 295 processor seconds in 150 s.
+**`sessions-restart` failed each time**, with stalls of at least 11.6, 6.6 and 5.6 s, and the one finished run of `keys-restart` with at least 5.8 s. The runs of `chaos random` did not finish in time.
+The code and the conditions both differ, so these runs cannot tell a regression from the host. The next step is three runs alone on a quiet machine.
