@@ -22,6 +22,8 @@ Confirmations still wait for four. They resume when the leader ends the swap, wh
 
 Three answers of the common voters overlap any four of six, and a bare majority is four answers as it is three of five, so the rules of recovery hold unchanged. A swap ends only by dropping one of the pair, or its flag: without a common voter, the next quorums would not all overlap.
 A replica that restarts during a swap while a zone is down cannot recover from its peers. That is a third fault, in a window of about 100 ms.
+A review found two more cases with only three common voters alive, neither of which loses anything. If a further change places both swapped nodes, the leader drops the flag, and the shard waits for a fourth voter.
+And `GenerationPlanner` reports a lost majority, although the swap can still end. Neither is fixed.
 
 ## A few shards at a time
 

@@ -1,6 +1,7 @@
 """Runs clients against a temporary five-node cluster under faults, and checks their history against each promise."""
 
 import argparse
+import gc
 import shutil
 import signal
 import subprocess
@@ -94,6 +95,8 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"seed={arguments.seed} directory={directory}", flush=True)
     history = History()
+    # A full collection visits the whole history and stops every client thread, which would count as the nodes' delay.
+    gc.disable()
     try:
         record_history(Cluster(directory, arguments.base_port, history, arguments.upgrade_from), arguments)
     except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:

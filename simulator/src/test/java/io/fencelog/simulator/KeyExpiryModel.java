@@ -48,7 +48,9 @@ final class KeyExpiryModel {
             Command command = type.decodeBody(commands.getData(), commands.getBodyIndex(), commands.getBodyLength());
             if (command instanceof Command.RequireKeyTime requirement) {
                 requiresTime = requirement.isRequired();
-            } else if (command instanceof Command.FenceKey fence && requiresTime) {
+            } else if (command instanceof Command.FenceKey fence
+                    && requiresTime
+                    && !fence.id().hasTime()) {
                 expiriesById.put(fence.id(), Math.max(fence.createdAtMillis(), commands.getTimestampMillis()));
             }
         }

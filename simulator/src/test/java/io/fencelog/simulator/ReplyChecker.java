@@ -130,6 +130,7 @@ final class ReplyChecker {
                     "valid-request-accepted",
                     !getKeyId().hasTime() && getCreatedAtMillis() == KeyTimes.NO_TIME,
                     failure);
+            checkKeyIsAbsent(failure);
             return;
         }
         switch (failure.code()) {
