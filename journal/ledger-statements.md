@@ -65,8 +65,16 @@ The reader looks the key up instead, with one call for each source shard. That i
 The guess that the 50 blocks would dominate was wrong. The statement waits for the slowest of about 19 calls. Those calls also waited behind the chain in the disk's queue of scans, so reads of up to four records now bypass it;
 that machine's noise hid any gain. With one shard, 1.8 GB of log and no load, statements across 26 segments took 5.7 ms at p50 and 15 ms at p99.
 
-**The goal of 20 ms at p99 under load is not shown.** `benchmarks/ledger.sh` ran once on 14 cores of a machine with a load average of 50 to 90. Beside 25,000 keyed transfers/s, 40 statements/s took 19 ms at p50 and 97 ms at p99,
-where a balance took 2.2 and 29 ms, and a transfer 4.6 and 50 ms. No run on an idle machine has measured them, nor the capacity with and without links. The state of 12 million accounts was 387 MB in that run, 68% of the limit.
+`benchmarks/ledger.sh` ran once on an idle machine with 32 cores. Beside 25,000 keyed transfers/s, 1,000 statements at 40/s took 7.2 ms at p50, 18.9 ms at p99 and 23 ms at most, so the goal is met narrowly; in the 15 s of warm-up, p99 was 60 ms.
+On 14 cores of a machine with a load average of 50 to 90, they took 19 and 97 ms, where a balance took 2.2 and 29 ms.
+
+The idle machine also alternated three times with a build that has the old table and no links, at 100,000 keyed transfers/s on 12 million accounts. That is below the capacity, which was not compared.
+
+| | Without links | With links |
+| --- | --- | --- |
+| p50 in ms | 4.16, 3.66, 4.48 | 3.95, 3.82, 3.45 |
+| p99 in ms | 10.8, 10.1, 11.2 | 10.2, 10.0, 9.4 |
+| State in MB, of a limit of 566 | 342, 345, 343 | 388, 390, 389 |
 
 ## The feed
 
