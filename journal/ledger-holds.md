@@ -76,4 +76,4 @@ A repetition whose first answer was lost is still reported, although the guarant
 
 ## Open
 
-- A hold can outlast the retention of a key with a time. Its retry then gets `KEY_EXPIRED`, and a capture or a void still ends it. If an expired key ever becomes usable again, an open hold must pin its key.
+- A hold first could outlast the retention of its key. Since an expired key [can be used again](key-times.md), the key now lasts until the hold's timeout.
