@@ -90,3 +90,30 @@ The second row lists each generator, because one started 10 s late. The slow one
 ## The third run
 
 **Question.** Do two nodes per machine, which halve the pairs of nodes and leave the loops headroom, meet the waits at full size?
+
+The method was the same, on 6d7cb433 and a third set of machines. One generator's machine was replaced before the run, because its host withheld 26% of its time. **This was the worst of the three runs.**
+No answer was wrong in 214 million operations, and none was unsettled, but the check failed: after the load had ended, one node left a status request unanswered for 1,057 ms. The host withheld about 58% of that machine's time in the last phase.
+
+| | p50 ms | p99 ms | p99.9 ms | Maximum | Credit lag p99 | Refused by the client |
+| --- | --- | --- | --- | --- | --- | --- |
+| **the whole run**, 298,918/s | 83 | 24,592 | 48,235 | 63,996 | 27,263 | 733,787 |
+| three regions | 66 | 169 | 209 | 969 | 320 | 0 |
+| the 10 s after the cut | 65 | 136 | 198 | 1,018 | 223 | 0 |
+| two regions | 106 | 311 | 390 | 63,996 | 538 | 725,720 |
+| the 34 s after the return | 93 | 1,025 | 1,116 | 58,360 | 1,391 | 8,067 |
+| afterwards | 80 | 261 | 342 | 10,551 | 438 | 0 |
+
+176,022 balance reads failed too. The median loop computed for 33% of the time, waited for a processor for 15% and for input for 56%. With three regions up, one server's process used 2.2 cores, and the median was the lowest so far.
+
+**Three of the six surviving machines had slow disks while the region was down**: one for 15 s, and then all three for 30 to 60 s each. Their processors waited for the disk for 25 to 55% of the time instead of 3%, and their writes fell from about 165 MB/s to as little as 9.
+The other three ran the same code and load without that, and the earlier runs had at most two such samples of 5 s on a machine, against 13 to 30 here. So shared storage is the likely cause, but nothing measured it directly.
+A bare majority waits for its slowest disk, and every shard has three of those six machines. Leaders stepped down 235 times in that phase, and a backlog of a minute built up.
+
+## What stands in the way
+
+No run has met the goals, and none had machines to itself. The best phase, with three regions up, had a median second of 145 ms at p99 and 180 ms at p99.9.
+
+- **With a region down, no shard has a spare replica**, so the slowest machine sets the tail. That was a host that withheld 45% in the second run, and disks in the third. The next run should measure each disk beside the nodes.
+- **A slow disk gets no relief.** A snapshot is written without pauses, so it competes with the commits that the bare majority waits for. A cluster with two regions and a limited disk would show what pausing snapshots and merges gains, and whether the step-downs lengthen the stall.
+- **The backlog was served instead of refused.** Only 0.4% of the transfers were refused, while 5.7% waited for over 2 s. The likely reason is that the client grants a shard that has stalled or slowed down a deadline to recover.
+- The network adds 3 to 11 ms to each round trip under this load.
