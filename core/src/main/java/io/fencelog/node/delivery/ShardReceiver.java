@@ -22,6 +22,9 @@ final class ShardReceiver {
 
     private static final int MAX_WINDOW_BYTES = TOTAL_WINDOW_BYTES / 4;
 
+    /** Every shard of a node may have one busy source at once, so a window that follows use is at most this many equal shares. */
+    private static final int MAX_SHARES_PER_WINDOW = 4;
+
     /** Beyond this, deliveries are dropped, and their senders repeat them. No client's record counts against it. */
     private static final int MAX_UNAPPLIED_BYTES = 3 * TOTAL_WINDOW_BYTES;
 
@@ -33,6 +36,7 @@ final class ShardReceiver {
     private final MessageDelivery delivery;
     private final ShardMessages messages;
     private final int urgentBytes;
+    private final int maxWindowBytes;
     private final RecordBatch batch = new RecordBatch();
     private final CRC32C checksum = new CRC32C();
 
@@ -82,7 +86,9 @@ final class ShardReceiver {
         this.host = host;
         this.delivery = delivery;
         messages = replica.getState().getMessages();
-        urgentBytes = getWindowBytes(host.getMetadata().shardCount()) / 4;
+        int shareBytes = getWindowBytes(host.getMetadata().shardCount());
+        urgentBytes = shareBytes / 4;
+        maxWindowBytes = Math.min(MAX_WINDOW_BYTES, MAX_SHARES_PER_WINDOW * shareBytes);
     }
 
     /** Returns how many bytes one pair may have in flight, unless a receipt permits more. */
@@ -193,7 +199,7 @@ final class ShardReceiver {
                                 ? MessageReceipt.Kind.PENDING
                                 : source.receiptKind,
                         host.isStateFull(replica.getShard()),
-                        (int) Math.min(MAX_WINDOW_BYTES, windowBytes)));
+                        (int) Math.min(maxWindowBytes, windowBytes)));
         source.reportedCount = applied.getCount();
         source.receiptKind = MessageReceipt.Kind.PROGRESS;
         source.unreportedBytes = 0;
