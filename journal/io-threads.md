@@ -2,7 +2,7 @@
 
 ## Problem
 
-In `production`, [the loops never wait](time-breakdown-0.6.0.md#what-stands-in-the-way), and a transfer passes them eight times. A profile of two loops of `f6c8633e` (async-profiler, 21,696 samples, on a busy machine):
+In `production`, [the loops never wait](time-breakdown-0.6.0.md#earlier-builds), and a transfer passes them eight times. A profile of two loops of `f6c8633e` (async-profiler, 21,696 samples, on a busy machine):
 
 | work | share of the loop |
 | --- | --- |
@@ -39,7 +39,7 @@ So a connection now keeps its TLS handler from the start.
 ## Result
 
 `f7c65a56` with the inactive switches of [loop-variants.patch](../experiments/loop-variants.patch), on an idle 32-core virtual machine with five nodes and a million accounts. `production` with TLS, for 10 s after 10 s.
-`-Dfencelog.ioThreads=0` and the default alternated twice. No run had a violation, and the host withheld under 2 s in each. The model did not run; [earlier](time-breakdown-0.6.0.md#every-run) it had a p50 of 0.8 ms.
+`-Dfencelog.ioThreads=0` and the default alternated twice. No run had a violation, and the host withheld under 2 s in each. The model did not run; [earlier](time-breakdown-0.6.0.md#earlier-builds) it had a p50 of 0.8 ms.
 
 | | no I/O thread | **two, the default** | on 16 cores, one run: none | one, the default |
 | --- | --- | --- | --- | --- |
@@ -57,7 +57,7 @@ So a connection now keeps its TLS handler from the start.
 On 16 cores nothing polls, and the gain is within the noise, for a third more processor time. Separate 4-core machines were not measured.
 
 `peak`, in one run of 36 s after 10 s that mixes the variants below, had a p50 of 1.30 ms, a p99.9 of 5.4 ms and a credit p99 of 6.9 ms, against 1.55, 12 and 9.9 for 0.5.0 in shorter runs.
-That includes the cheaper credits and confirmation. The cause of its [earlier regression](time-breakdown-0.6.0.md#every-run) was not found.
+That includes the cheaper credits and confirmation. The cause of its [earlier regression](time-breakdown-0.6.0.md#earlier-builds) was not found.
 
 ## Faults
 

@@ -1,79 +1,92 @@
 # Where the time goes in 0.6.0
 
-1b4adf37 (0.6.0), b744f0d5 (0.5.0), 1e01aa45 and the [model](../benchmarks/model/README.md) alternated three times on one otherwise idle virtual machine with 32 AMD EPYC cores and Java 17.
+554e6ec7 (0.6.0), b744f0d5 (0.5.0) and the [model](../benchmarks/model/README.md) alternated three times on one otherwise idle virtual machine with 32 AMD EPYC cores and Java 17.
 Each run had a new cluster of five nodes, 40 shards and a million accounts, and was timed for 10 s after a 10 s warm-up. So the code may not have been fully compiled, and no run shows a sustained capacity.
-A round ran the three rows on 0.5.0, the first two on the model and on 1e01aa45, and then the three on 0.6.0, all under the `targets.py` of 1b4adf37.
+A round ran three rows on 0.5.0, the first two on the model, and then four on 0.6.0, all under the `targets.py` of 554e6ec7.
 
 ```sh
 benchmarks/targets.py production peak -s NAME=DIRECTORY --short --rounds 1 --results FILE    # or -s model
-benchmarks/targets.py capacity-keys --rate 150000 -s NAME=DIRECTORY --short --rounds 1 --results FILE
+benchmarks/targets.py capacity-keys --rate 150000 -s NAME=DIRECTORY --short --rounds 1 --results FILE    # or 300000
 benchmarks/time-breakdown.py FILE
 ```
 
 ## Every run
 
-No run failed or was discarded. No release had a violation, a refusal or an election, and each committed its rate to within 1.5%. Waits are in ms. Steal is the processor time in seconds that the host withheld.
+No run failed or was discarded. No release had a violation, a refusal or an election. Each committed its rate to within 1.1%, except the last run at 300,000/s, which committed 291,330/s.
+Waits are in ms. Server cores include polling. Steal is the processor time in seconds that the host withheld.
 
 | row | system | p50 | p99 | p99.9 | maximum | credit p99 | server cores | steal |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| `production`, TLS | **0.6.0** | 5.7, 5.8, 6.7 | 14, 13, 15 | 22, 20, 22 | 34, 26, 30 | 29, 26, 32 | 7.4, 7.4, 7.3 | 0.3, 0.4, 0.3 |
-| | 0.5.0 | 19, 9.8, 9.9 | 45, 29, 27 | 64, 48, 50 | 81, 60, 63 | 75, 44, 42 | 7.2, 6.9, 7.0 | **15**, 0.1, 0.4 |
-| | 1e01aa45 | 3.0, 3.6, 2.7 | 6.5, 7.8, 6.5 | 11, 12, 12 | 18, 20, 18 | 12, 15, 13 | 7.4, 7.4, 7.3 | 0.8, 5.6, 2.6 |
-| | model | 0.79, 0.82, 0.81 | 1.2, 1.1, 1.2 | 3.5, 1.4, 2.9 | 7.7, 2.6, 5.1 | | 3.8, 3.8, 3.9 | 0.1, 0.1, 0.1 |
-| `peak` | **0.6.0** | 1.68, 1.84, 1.79 | 5.5, 6.3, 6.9 | 9.3, 11, 11 | 15, 16, 15 | 12, 13, 13 | 7.1, 7.1, 7.0 | 0.3, 0.4, 0.4 |
-| | 0.5.0 | 1.68, 1.53, 1.55 | 6.7, 6.4, 6.2 | 12, 12, 10 | 21, 19, 19 | 11, 9.9, 9.5 | 6.9, 7.0, 7.0 | 6.1, 0.2, 0.2 |
-| | 1e01aa45 | 1.11, 1.23, 1.23 | 4.6, 5.2, 5.8 | 11, 9.9, 10 | 20, 14, 15 | 6.7, 7.3, 8.1 | 7.3, 7.3, 7.3 | 0.3, 0.9, 0.4 |
-| | model | 0.82, 0.81, 0.83 | 1.2, 1.2, 1.2 | 1.4, 2.5, 2.6 | 2.2, 5.7, 6.1 | | 3.8, 3.8, 3.8 | 0.1, 0.1, 0.1 |
-| random keys, 150,000/s | **0.6.0** | 8.4, 9.1, 11 | 24, 31, 28 | 31, 51, 40 | 43, 59, 52 | 49, 57, 58 | 9.7, 9.9, 10.0 | 0.1, 0.6, 1.2 |
-| | 0.5.0 | 35, 11, 25 | 610, 49, 246 | 635, 77, 262 | 653, 97, 276 | 862, 73, 368 | 8.8, 8.2, 8.4 | 0.3, 0.2, 0.2 |
+| `production`, TLS | **0.6.0** | 2.9, 3.2, 3.2 | 7.6, 7.4, 8.0 | 13, 11, 16 | 20, 18, 31 | 15, 14, 15 | 17.6, 17.5, 17.6 | 0.4, 7.7, 2.3 |
+| | 0.5.0 | 13, 10, 11 | 30, 27, 30 | 48, 50, 40 | 59, 85, 57 | 51, 43, 47 | 7.1, 6.9, 6.9 | 1.6, 0.3, 0.3 |
+| | model | 0.81, 0.79, 0.83 | 1.2, 1.2, 1.2 | 1.4, 2.5, 2.5 | 4.7, 7.7, 5.3 | | 3.8, 3.8, 3.8 | 0.1, 0.1, 0.1 |
+| `peak` | **0.6.0** | 1.55, 1.61, 1.52 | 6.1, 6.5, 6.7 | 10, 11, 10 | 18, 15, 16 | 9.2, 10, 9.5 | 16.8, 16.8, 16.8 | 0.4, 0.3, 0.3 |
+| | 0.5.0 | 1.73, 1.61, 1.73 | 5.7, 6.3, 6.0 | 10, 13, 11 | 18, 20, 16 | 8.9, 9.1, 10 | 7.0, 7.0, 7.0 | 0.7, 0.2, 0.3 |
+| | model | 0.77, 0.79, 0.85 | 1.2, 1.2, 1.2 | 2.0, 1.5, 1.9 | 7.6, 2.8, 3.7 | | 3.8, 3.7, 3.8 | 0.1, 0.1, 0.2 |
+| random keys, 150,000/s | **0.6.0** | 4.9, 4.8, 4.0 | 12, 12, 9.1 | 17, 17, 13 | 26, 24, 28 | 22, 23, 17 | 19.2, 19.2, 19.3 | 0.6, 0.3, 0.2 |
+| | 0.5.0 | 26, 18, 12 | 199, 232, 59 | 235, 244, 85 | 251, 252, 99 | 277, 345, 89 | 8.9, 8.2, 8.2 | 0.3, 0.2, 0.3 |
+| random keys, 300,000/s | **0.6.0** | 20, 19, 21 | 182, 78, 552 | 276, 121, 775 | 314, 145, 826 | 249, 138, 622 | 17.1, 18.0, 17.9 | 0.9, 0.7, 0.8 |
 
 By the medians of the runs, **every goal of these rows is missed**:
 
 | measure | 0.5.0 | 0.6.0 | goal |
 | --- | --- | --- | --- |
-| `production`: p50; p99.9, as multiples of the model's | 12; 17 | 7.1; 7.5 | 2.5; 4 |
-| `peak`: the same | 1.9; 4.8 | 2.2; 4.4 | 1.5; 2 |
-| random keys: p99 at 150,000/s | 246 ms | 28 ms | 20 ms at 500,000/s |
+| `production`: p50; p99.9, as multiples of the model's | 14; 20 | 3.9; 5.3 | 2.5; 4 |
+| `peak`: the same | 2.2; 5.8 | 2.0; 5.2 | 1.5; 2 |
+| random keys: p99 | 199 ms at 150,000/s | 12 ms at 150,000/s, 182 ms at 300,000/s | 20 ms at 500,000/s |
 
-**`peak` became slower**: its p50 by 15%, and its credits' p99 by 26%. No run attributes that to one change. `production` still takes 1.9 times as long as in 1e01aa45, which confirmed no results.
+## Earlier builds
+
+These medians of three runs are **from an earlier series on another machine** of the same kind, with the same commands. They did not alternate with the runs above; 0.5.0 and the model ran in both series.
+Cells are p50; p99; p99.9; credit p99 in ms. The releases used 6.9 to 7.4 server cores at 25,000/s.
+
+| build | `production` | `peak` | random keys, 150,000/s |
+| --- | --- | --- | --- |
+| 1b4adf37, before I/O threads and keyed batches | 5.8; 14; 22; 29 | 1.79; 6.3; 11; 13 | 9.1; 28; 40; 57 |
+| 0.5.0 | 9.9; 29; 50; 44 | 1.55; 6.4; 12; 9.9 | 25; 246; 262; 368 |
+| 1e01aa45, which confirmed no results | 3.0; 6.5; 12; 13 | 1.23; 5.2; 10; 7.3 | |
+| model | 0.81; 1.2; 2.9 | 0.82; 1.2; 2.5 | |
+
+In 1b4adf37, the loops never waited for input in `production`, and `peak` was slower than in 0.5.0: its p50 by 15%, and its credits' p99 by 26%. That regression is gone, and its cause was not found.
 
 ## The stages
 
-The second round of 0.6.0. Cells are milliseconds: p50 and p99, or the mean of a remainder. [The earlier entry](time-breakdown.md) has 0.5.0's stages, and how they are measured.
+The first round of 0.6.0. Cells are milliseconds: p50 and p99, or the mean of a remainder. [The earlier entry](time-breakdown.md) has 0.5.0's stages, and how they are measured.
 
-| | `production`, 25,000/s | `peak`, 25,000/s | random keys, 150,000/s |
-| --- | --- | --- | --- |
-| **the limit:** the model, in the same round | 0.82; 1.1 | 0.81; 1.2 | not run |
-| **the whole wait** | **5.8; 13** | **1.8; 6.3** | **9.1; 31** |
-| generator | 0.07; 0.32 | 0.08; 1.8 | 0.06; 1.7 |
-| client | 0.06; 0.21 | 0.06; 1.4 | 0.14; 1.4 |
-| round trip | 5.6; 13 | 1.6; 4.8 | 8.7; 31 |
-| - network | 0.85 | 0.38 | 1.7 |
-| - queue | 0.08; 1.0 | 0.01; 0.33 | 0.15; 2.1 |
-| - forwarding | 1.0 | 0 | 0 |
-| - lookup | 0.0 | 0.0 | 0.0 |
-| - proposal | 0.02; 0.13 | 0.01; 0.05 | 0.05; 0.48 |
-| - replication | **2.0; 4.9** | **0.90; 2.1** | **4.0; 9.8** |
-| - confirmation | **1.7; 4.9** | 0.36; 1.8 | **3.2; 10** |
-| replication's p50 in the other two rounds | 2.0, 2.4 | 0.86, 0.86 | 3.8, 4.7 |
-| confirmation's p50 in them | 1.7, 2.0 | 0.30, 0.33 | 3.1, 4.1 |
-| the median loop computes | 70% | 55% | 89% |
-| sends | 29% | 26% | 10% |
-| waits for a processor; for input | 0%; 0% | 0%; 20% | 0%; 1% |
-| an fsync is in progress | 73% | 87% | 68% |
-| cores of a node | 1.5 | 1.4 | 2.0 |
-| p99 of the worst shard | 15 | 7.3 | 38 |
+| | `production`, 25,000/s | `peak`, 25,000/s | random keys, 150,000/s | random keys, 300,000/s |
+| --- | --- | --- | --- | --- |
+| **the limit:** the model, in the same round | 0.81; 1.2 | 0.77; 1.2 | not run | not run |
+| **the whole wait** | **2.9; 7.6** | **1.6; 6.1** | **4.9; 12** | **20; 182** |
+| generator | 0.07; 0.37 | 0.08; 2.4 | 0.06; 1.6 | 0.07; 1.9 |
+| client | 0.06; 0.38 | 0.07; 1.3 | 0.30; 2.3 | 1.8; 68 |
+| round trip | 2.8; 7.4 | 1.3; 4.4 | 4.4; 11 | 17; 136 |
+| - network | 0.40 | 0.37 | 0.66 | 2.9 |
+| - queue | 0.01; 0.44 | 0.01; 0.17 | 0.02; 1.2 | 0.15; 64 |
+| - forwarding | 0.45 | 0 | 0 | 0.0 |
+| - lookup | 0.0 | 0.0 | 0.0 | 0.0 |
+| - proposal | 0.01; 0.19 | 0.01; 0.07 | 0.03; 0.63 | 0.25; 6.6 |
+| - replication | **1.3; 2.9** | **0.80; 2.5** | **2.2; 5.4** | **8.5; 65** |
+| - confirmation | 0.67; 2.7 | 0.23; 1.7 | 1.4; 4.8 | **6.0; 23** |
+| replication's p50 in the other two rounds | 1.3, 1.3 | 0.83, 0.80 | 2.2, 1.9 | 8.4, 9.0 |
+| confirmation's p50 in them | 0.74, 0.78 | 0.25, 0.21 | 1.3, 0.99 | 5.4, 6.2 |
+| the median loop computes | 75% | 51% | 88% | 85% |
+| sends | 6% | 4% | 2% | 2% |
+| waits for a processor; for input | 0%; 19% | 0%; 45% | 0%; 9% | 2%; 11% |
+| I/O threads work, in cores | 1.2 | 0.58 | 0.44 | 0.32 |
+| an fsync is in progress | 90% | 90% | 84% | 76% |
+| cores of a node, with polling | 3.5 | 3.4 | 3.9 | 3.4 |
+| p99 of the worst shard | 8.6 | 6.7 | 14 | 279 |
 
 The limit is the model's wait for the same five fsyncs and two hops, without keys, TLS, reads, forwarding or confirmation. It runs the same load in both rows.
 
-**No node or shard makes the tail.** In all nine runs, the busiest loop computed at most 4 points more than the median one, and the worst shard's p99 was at most 1.25 times the overall one.
-In `peak`, part of the tail precedes the call: the generator was 1.5 to 2.9 ms late at p99, and as late under the two earlier releases.
+In all twelve runs, the busiest loop computed at most 6 points more than the median one. The worst shard's p99 was at most 1.2 times the overall one up to 150,000/s, and 1.4 to 1.5 times at 300,000/s.
+In `peak`, part of the tail precedes the call: the generator was 2.4 to 2.9 ms late at p99, against 1.7 to 1.9 ms under 0.5.0.
 
 ## What stands in the way
 
-- **The loops still never wait in the keyed rows**, so each hop costs part of an iteration. The same replication takes 0.9 ms in `peak`, whose loops wait for 20% of the time, and 2.0 ms in `production` at the same rate.
-  At 150,000/s, a node uses 2 cores and its one loop computes for 89% of the time. [A keyed transfer still allocates](keyed-allocation.md) over five times its goal.
-- **Confirmation is 30% of `production`'s mean round trip, and 36% at 150,000/s.** [Fewer hops and rows](cheap-confirmation.md) did not lower the median at 25,000/s. Even a build without confirmation had 2.8 to 3.7 ms there, where the goal is about 2.
-- **Forwarding is another 17% of `production`'s**, because its clients call random nodes.
-
-The client's stage, which was 40% of `production` in 0.5.0, is now 1%, since [a keyed append names its sender](keyed-sender.md).
+- **One loop per node is still busy in the keyed rows**, for about 80% of the time in `production` and 90% at 150,000/s. So [each hop waits for the loop's other work](io-threads.md#what-stands-in-the-way), whose profile is flat.
+  The same replication takes 0.8 ms in `peak` and 1.3 ms in `production`, at the same rate.
+- **Replication is 43% of `production`'s mean round trip, confirmation 26%, forwarding 15% and the network 14%.** Replication and confirmation alone take about the goal's 2 ms. Confirmation is 33% at 150,000/s.
+- **At 300,000/s, calls queue.** Their p99 was 19 to 88 ms in the node's queue, and 4 to 414 ms in the client. The I/O threads work for only a third of a core.
+  [Batches](keyed-batches.md#costs-by-stage) made a call's stages cheaper, but those were under a quarter of the loops' work. These runs do not show why p99 varies sevenfold, while the loops wait for input for 7 to 15% of the time.
+- **The gain costs processors:** 17 to 19 server cores against 7 to 9 in 0.5.0, because I/O threads poll. [On 16 cores](io-threads.md#result), where nothing polls, their gain was within the noise.

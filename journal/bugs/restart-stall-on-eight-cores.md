@@ -53,4 +53,16 @@ Nodes that `fencelog server` starts keep C2. The effect of the additional snapsh
 Alone on 8 processors of a busy machine, one run each stalled for 3.1 s in `keys-restart` and 4.0 s in `sessions-restart`.
 Later code then ran three times beside three other clusters, each on 8 of 32 cores, while the host withheld 1,302, 575 and 295 processor seconds in 150 s.
 **`sessions-restart` failed each time**, with stalls of at least 11.6, 6.6 and 5.6 s, and the one finished run of `keys-restart` with at least 5.8 s. The runs of `chaos random` did not finish in time.
-The code and the conditions both differ, so these runs cannot tell a regression from the host. The next step is three runs alone on a quiet machine.
+The code and the conditions both differ, so these runs cannot tell a regression from the host.
+
+`keys-restart` then ran alone on 8 cores of an idle 32-core virtual machine, three times alternately on two builds: `benchmarks/targets.py keys-restart -s NAME=DIRECTORY --rounds 1`.
+No run had a violation, and the host withheld under 0.5 s in each.
+
+| | f6c8633e, before I/O threads and keyed batches | 554e6ec7 |
+| --- | --- | --- |
+| longest stall, s | 3.5, 3.5, 3.0 | 4.5, 3.4, 3.8 |
+| longest wait of a transfer, with the 6 s outage and the backlog, s | 18.0, 19.1, 16.0 | 18.5, 14.0, 14.3 |
+| commits per second, of 80,000 offered | 41,005, 35,493, 47,051 | 42,916, 54,346, 56,448 |
+
+**Every stall was under 5 s.** The median rose by 0.3 s, and two of the three runs exceed the earlier build's range, so a small regression is possible; three runs do not establish it.
+**`sessions-restart` and `chaos random` were not repeated**, so their results above are still unexplained.
