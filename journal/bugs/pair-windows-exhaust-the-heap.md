@@ -9,4 +9,5 @@
 **Result.** Six of six runs passed. The median heap after a collection fell from 149 to 178 MiB to 111 to 157. The highest stayed at 219 to 241 MiB, so the margin is small.
 
 **The bug is still open.** The next full test run failed again, 13 s into the burst. A trial with equal windows showed no clear difference, on an oversubscribed machine.
-No heap dump has been taken. The other suspects are each shard's copy buffer in `ShardState.apply`, which now keeps its largest uncompressed entry; applied entries that retain their log chunk; and the input that I/O threads queue.
+Copying each entry of over 16 KiB before its apply, so that no shard keeps a large buffer or a log chunk, made no difference in two runs against two: the highest heap was 209 to 226 MiB either way.
+No heap dump has been taken, and f6c8633e was not measured. The remaining suspects are the message ring and the input that I/O threads queue.
