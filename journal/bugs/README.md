@@ -311,7 +311,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [Large query results blocked the reads of a shard](large-query-results-block-reads.md)
 - [Pipelined requests stalled status](pipelined-requests-stall-status.md)
 - [Reads of a hot balance took several round trips, and filled their window](hot-balance-reads-fill-their-window.md)
-- [A burst of large messages exhausts a small heap](pair-windows-exhaust-the-heap.md)
+- [A burst of large messages exhausted a small heap](pair-windows-exhaust-the-heap.md)
 - [The checks of queries stalled writes](query-checks-stall-writes.md)
 - [A query returned another caller's result](reused-query-result.md)
 - [Partly open: three ways in which one caller affected others](shared-resources.md)

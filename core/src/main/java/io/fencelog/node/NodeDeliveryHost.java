@@ -15,6 +15,7 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.PeerNetwork;
+import io.fencelog.replica.core.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** Connects message delivery to the node's replicas, peers and state limit. */
@@ -27,6 +28,7 @@ final class NodeDeliveryHost implements DeliveryHost {
     private final StateLimit stateLimit;
     private final PeerNetwork network;
     private final TimeSource time;
+    private final Tuning tuning;
     private final LeaderDirectory directory;
 
     NodeDeliveryHost(NodeContext context, PeerTable peers, StateLimit stateLimit, LeaderDirectory directory) {
@@ -38,6 +40,7 @@ final class NodeDeliveryHost implements DeliveryHost {
         this.stateLimit = stateLimit;
         network = context.network();
         time = context.time();
+        tuning = context.tuning();
         this.directory = directory;
     }
 
@@ -59,6 +62,11 @@ final class NodeDeliveryHost implements DeliveryHost {
     @Override
     public TimeSource getTime() {
         return time;
+    }
+
+    @Override
+    public Tuning getTuning() {
+        return tuning;
     }
 
     @Override

@@ -105,6 +105,12 @@ public final class RecordBatch {
         return this;
     }
 
+    /** Drops the reference to the array, which a long-lived cursor would keep from the collector. */
+    public void releaseArray() {
+        array = NO_BYTES;
+        remainingCount = 0;
+    }
+
     /** Advances to the next record; returns false after the last. */
     public boolean next() {
         if (remainingCount == 0) {

@@ -27,6 +27,9 @@ final class ApplyPool implements ApplyWorkers {
     /** Beyond this, the event loop's own work limits the node. */
     private static final int MAX_WORKERS = 7;
 
+    /** The messages of one entry take up to 16 MiB while it is applied, and no budget knows their size beforehand. */
+    private static final long HEAP_BYTES_PER_WORKER = 128 << 20;
+
     private final List<Executor> workers;
     private final Runnable loopWaker;
     private final Queue<QueuedTask> awaitedTasks = new ConcurrentLinkedQueue<>();
@@ -40,11 +43,13 @@ final class ApplyPool implements ApplyWorkers {
 
     /** Returns null if none of {@code processorCount} is spare. Each thread starts with its first task. */
     static @Nullable ApplyPool create(BackgroundThreads threads, int processorCount, Runnable loopWaker) {
+        long heapWorkerCount = Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_WORKER);
         return processorCount <= RESERVED_PROCESSORS
                 ? null
                 : new ApplyPool(
                         Stream.generate(() -> threads.createSerialExecutor("apply"))
-                                .limit(Math.min(MAX_WORKERS, processorCount - RESERVED_PROCESSORS))
+                                .limit(Math.min(
+                                        heapWorkerCount, Math.min(MAX_WORKERS, processorCount - RESERVED_PROCESSORS)))
                                 .toList(),
                         loopWaker);
     }

@@ -5,6 +5,7 @@ import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.ShardLeader;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.core.Tuning;
 import org.jspecify.annotations.Nullable;
 
 /** The node around a {@link MessageDelivery}. */
@@ -17,6 +18,8 @@ public interface DeliveryHost {
     long getNowMillis();
 
     TimeSource getTime();
+
+    Tuning getTuning();
 
     @Nullable
     Replica findReplica(int shard);

@@ -37,6 +37,7 @@ public final class MessageDelivery {
     private static final long TIMEOUT_CHECK_INTERVAL_MILLIS = 50;
 
     final HistoryReadQueue historyReads = new HistoryReadQueue();
+    final ChunkBudget<LoadedChunks> chunkBudget;
     final RoutePacer pacer = new RoutePacer();
 
     private final DeliveryHost host;
@@ -62,6 +63,7 @@ public final class MessageDelivery {
 
     public MessageDelivery(DeliveryHost host) {
         this.host = host;
+        chunkBudget = new ChunkBudget<>(host.getTuning().maxUncommittedBytes() / 4 * 3);
     }
 
     public void onDeliveries(int senderId, PeerMessage.Deliveries deliveries) {
@@ -173,6 +175,7 @@ public final class MessageDelivery {
      * @param writing whether a WAL write is in progress, whose completion will start another loop iteration
      */
     public boolean flush(boolean writing) {
+        chunkBudget.grantRequests(host.getNowMillis());
         historyReads.startReads();
         if (routesToFlush.isEmpty() && !pacer.hasHeldRoutes() && waitingReplicas.isEmpty()) {
             return false;

@@ -2,12 +2,10 @@ package io.fencelog.node.delivery;
 
 import io.fencelog.protocol.CommandType;
 import io.fencelog.protocol.MessageReceipt;
-import io.fencelog.protocol.Reply;
 import io.fencelog.replica.messages.InboundPosition;
 import io.fencelog.replica.messages.MessageQueue;
 import io.fencelog.replica.messages.OutboundPair;
 import io.fencelog.replica.messages.OutboundPair.Comparison;
-import io.fencelog.replica.messages.SpilledChunk;
 import io.fencelog.storage.ReserveLevel;
 import org.jspecify.annotations.Nullable;
 
@@ -55,8 +53,8 @@ final class PairSender {
     /** The latest receipt, if its hash can only be compared once the chunk with the next message is loaded. */
     private @Nullable MessageReceipt uncomparedReceipt;
 
-    private @Nullable MessageQueue loadedChunk;
-    private boolean loadingChunk;
+    /** Null until this sender has needed a spilled message. */
+    private @Nullable LoadedChunks loadedChunks;
 
     PairSender(ShardSender source, Route route, OutboundPair pair) {
         this.source = source;
@@ -104,6 +102,9 @@ final class PairSender {
         recordTransmission(pair.addDelivery(
                 route.openCommands(), messages, firstNumber, getConfirmedCount(), maxBytes, getLostGeneration()));
         inFlightBytes += messages.getRecordBytes(firstNumber, transmittedCount);
+        if (loadedChunks != null) {
+            loadedChunks.retainFrom(getNextNumber());
+        }
     }
 
     void transmitSkip(long lastNumber) {
@@ -115,7 +116,8 @@ final class PairSender {
         if (receipt.destinationGeneration() < destinationGeneration) {
             return;
         }
-        Comparison comparison = compareReceipt(receipt, loadedChunk == null ? pair.getQueue() : loadedChunk);
+        MessageQueue chunk = loadedChunks == null ? null : loadedChunks.findQueue(receipt.receivedCount());
+        Comparison comparison = compareReceipt(receipt, chunk == null ? pair.getQueue() : chunk);
         if (comparison == Comparison.DIFFERENT || receipt.kind() == MessageReceipt.Kind.HASH_MISMATCH) {
             onDifferentMessages(receipt);
             return;
@@ -169,7 +171,9 @@ final class PairSender {
 
     void startProbing() {
         probing = true;
-        loadedChunk = null;
+        if (loadedChunks != null) {
+            loadedChunks.clear();
+        }
         route.addActive(this);
     }
 
@@ -284,31 +288,19 @@ final class PairSender {
 
     /** Returns null if message {@code number} has to be read from the history first. */
     private @Nullable MessageQueue findMessages(long number) {
-        if (loadedChunk != null && loadedChunk.contains(number)) {
-            return loadedChunk;
-        }
-        loadedChunk = null;
         if (pair.getQueue().contains(number)) {
             return pair.getQueue();
         }
-        SpilledChunk chunk = pair.findChunk(number);
-        if (chunk == null) {
+        if (number <= pair.getDroppedCount()) {
             source.backfill.add(this);
-        } else if (!loadingChunk) {
-            loadingChunk = true;
-            source.readEntries(chunk.offset(), 1, reply -> onChunkRead(chunk, reply));
+            return null;
         }
-        return loadedChunk;
-    }
-
-    private void onChunkRead(SpilledChunk chunk, Reply reply) {
-        loadingChunk = false;
-        if (reply instanceof Reply.Entries page) {
-            loadedChunk = chunk.decodeMessages(page.entries().get(0));
-            route.addReady(this);
-        } else {
-            // The entry lies in a gap that peers have yet to fill. The probes pace the next attempts.
-            startProbing();
+        if (loadedChunks == null) {
+            loadedChunks = new LoadedChunks(this, source.getChunkBudget());
         }
+        if (loadedChunks.findQueue(number) == null) {
+            loadedChunks.load(number);
+        }
+        return loadedChunks.findQueue(number);
     }
 }

@@ -37,7 +37,6 @@ final class ShardReceiver {
     private final ShardMessages messages;
     private final int urgentBytes;
     private final int maxWindowBytes;
-    private final RecordBatch batch = new RecordBatch();
     private final CRC32C checksum = new CRC32C();
 
     /** The sources that are owed a receipt. */
@@ -109,6 +108,7 @@ final class ShardReceiver {
             }
         }
         peerMessageCount++;
+        RecordBatch batch = new RecordBatch();
         for (CommandCursor command = new CommandCursor(deliveries.commands()); command.next(); ) {
             Source source =
                     getSource(MessageCommands.getStream(command).sourceShard(), senderId, deliveries.originId());

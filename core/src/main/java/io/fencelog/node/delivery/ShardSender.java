@@ -70,6 +70,10 @@ final class ShardSender {
         return replica.getShard();
     }
 
+    ChunkBudget<LoadedChunks> getChunkBudget() {
+        return delivery.chunkBudget;
+    }
+
     boolean isClosed() {
         return closed;
     }
@@ -108,6 +112,7 @@ final class ShardSender {
     void close() {
         closed = true;
         delivery.historyReads.cancelReads(this);
+        delivery.chunkBudget.cancel(chunks -> chunks.getSource() == this);
         replica.setSendListener(null);
         replica.setStoppedPairs(destination -> false);
         senders.values().forEach(sender -> sender.route.removeSenders(this));

@@ -20,33 +20,32 @@ final class ResultBudget {
     /** An upper bound of the part of storage's backlog that is oversized results. */
     private long backlogBytes;
 
-    /** The last result of {@link #hasRoom}. Without it, all batches that were queued before the backlog filled would run. */
-    private volatile boolean hasBacklogRoom = true;
+    /** What the backlog leaves of the limit. Without it, all batches that were queued before the backlog filled would run. */
+    private volatile long spareBytes;
 
     private boolean hasNewResults;
 
     ResultBudget(Storage storage, Tuning tuning) {
         this.storage = storage;
         maxBytes = Math.max(MIN_LIMIT_BYTES, tuning.maxUncommittedBytes() / 2);
+        spareBytes = maxBytes;
     }
 
     /** Returns whether a batch may start. A full disk may take nothing until a trim is applied, so nothing waits for it. */
     boolean hasRoom() {
         if (backlogBytes > 0) {
             backlogBytes = Math.min(backlogBytes, storage.getBacklogBytes());
+            boolean isDiskFull = backlogBytes >= maxBytes && !storage.tryClaimSpace(ReserveLevel.APPENDS, 0);
+            spareBytes = isDiskFull ? maxBytes : maxBytes - backlogBytes;
         }
-        boolean hasRoom = backlogBytes < maxBytes || !storage.tryClaimSpace(ReserveLevel.APPENDS, 0);
-        if (hasBacklogRoom != hasRoom) {
-            hasBacklogRoom = hasRoom;
-        }
-        return hasRoom;
+        return hasRoomForWorker();
     }
 
     void addBacklogBytes(long byteCount) {
         if (byteCount > 0) {
             backlogBytes += byteCount;
             hasNewResults = true;
-            hasBacklogRoom = backlogBytes < maxBytes;
+            spareBytes = maxBytes - backlogBytes;
         }
     }
 
@@ -59,7 +58,7 @@ final class ResultBudget {
 
     /** Returns whether a worker may start a queued batch. Thread-safe. */
     boolean hasRoomForWorker() {
-        return hasBacklogRoom && workerBytes.longValue() < maxBytes;
+        return workerBytes.longValue() < spareBytes;
     }
 
     /** Thread-safe. */

@@ -169,6 +169,11 @@ public final class Inbox {
         }
     }
 
+    /** Follows the last {@link #apply} of an entry. */
+    public void releaseEntry() {
+        delivery.releaseArray();
+    }
+
     /** Returns how many records at the end of a delivery are new, and 0 for the other commands. */
     int apply(CommandCursor command, StateMachine machine) {
         int sourceShard = MessageCommands.getStream(command).sourceShard();

@@ -153,7 +153,7 @@ public final class MessageQueue {
     }
 
     /** Returns the size of the contents, which unlike the capacity is equal on all replicas. */
-    long getUsedBytes() {
+    public long getUsedBytes() {
         return (addedBytes - removedBytes) + (lastNumber - firstNumber + 1) * ROW_BYTES;
     }
 

@@ -111,6 +111,14 @@ public final class OutboundPair {
         return spilled ? chunksByLastNumber.ceilingEntry(number).getValue() : null;
     }
 
+    /** Returns the chunk that holds the spilled message {@code number}, and the later ones that the same entry has spilled. */
+    public List<SpilledChunk> listChunksOfEntry(long number) {
+        long offset = chunksByLastNumber.ceilingEntry(number).getValue().offset();
+        return chunksByLastNumber.tailMap(number, true).values().stream()
+                .takeWhile(chunk -> chunk.offset() == offset)
+                .toList();
+    }
+
     /** Returns about when message {@code number} was sent. It must not be dropped. */
     public long getTimestampMillis(long number) {
         SpilledChunk chunk = findChunk(number);

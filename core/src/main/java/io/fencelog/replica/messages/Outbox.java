@@ -32,11 +32,13 @@ public final class Outbox {
     public static final int MAX_SENT_BYTES_BEFORE_DELIVERY =
             2 * MAX_SENT_BYTES_BEFORE_APPEND + Limits.MAX_SENT_BYTES_PER_RECORD;
 
+    /** The size of the records at which a spilled chunk is cut. Only a chunk of one message has more. */
+    public static final int MAX_CHUNK_BYTES = 256 << 10;
+
     /** Each chunk of a backlog waits for this much more than its predecessor, up to {@link #FULL_CHUNK_BYTES}. */
     private static final long FIRST_CHUNK_BYTES = 1 << 10;
 
     private static final long FULL_CHUNK_BYTES = 16 << 10;
-    private static final int MAX_CHUNK_BYTES = 256 << 10;
 
     /** Twice the interval between logged acknowledgements, so that a healthy pair does not spill. */
     private static final long SPILL_AGE_MILLIS = 2000;

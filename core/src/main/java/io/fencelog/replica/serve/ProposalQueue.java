@@ -49,7 +49,6 @@ public final class ProposalQueue implements ApplyListener {
 
     private final ReplicaContext context;
     private final Leader leader;
-    private final RecordBatch batch = new RecordBatch();
     private final RaftLog log;
     private final ShardState state;
     private final Queue<Proposal> queued = new ArrayDeque<>();
@@ -143,7 +142,7 @@ public final class ProposalQueue implements ApplyListener {
         }
         EncodedCommand encoded = new EncodedCommand(timedCommand);
         int recordCount = encoded.type() == CommandType.APPEND
-                ? batch.wrap(encoded.body(), 0).getRecordCount()
+                ? new RecordBatch().wrap(encoded.body(), 0).getRecordCount()
                 : 0;
         int bytes = Math.max(
                 encoded.body().length, recordCount == 0 ? MIN_CONTROL_BYTES : recordCount * resultBytesPerRecord);
@@ -237,6 +236,7 @@ public final class ProposalQueue implements ApplyListener {
         messageEntryRequested = false;
         byte[] messageBytes = messagesHeld || messageCommands.getLength() == 0 ? NO_BYTES : messageCommands.takeBytes();
         CommandCursor messages = new CommandCursor(messageBytes);
+        RecordBatch batch = new RecordBatch();
         for (int messageIndex = 0; !queued.isEmpty() || messageIndex < messageBytes.length; ) {
             int startIndex = messageIndex;
             int messageCount = 0;

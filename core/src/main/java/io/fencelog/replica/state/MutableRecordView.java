@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The one {@link RecordView} of a shard, which is moved from record to record. */
 public final class MutableRecordView implements RecordView {
+    private static final byte[] NO_BYTES = new byte[0];
+
     private final LinkBuffer links = new LinkBuffer();
-    private byte[] array = new byte[0];
+    private byte[] array = NO_BYTES;
     private long timestampMillis;
     private int machineVersion;
     private boolean machineVersionRead;
@@ -62,6 +64,10 @@ public final class MutableRecordView implements RecordView {
         this.timestampMillis = timestampMillis;
         this.machineVersion = machineVersion;
         machineVersionRead = false;
+    }
+
+    void releaseArray() {
+        array = NO_BYTES;
     }
 
     /** Returns whether {@link #getMachineVersion} was called since {@link #setContext}. */

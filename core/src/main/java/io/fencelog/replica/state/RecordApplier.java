@@ -134,7 +134,16 @@ final class RecordApplier implements StateSection {
                 results.copyWithSuffix(view.getLinks().getArray(), linksLength),
                 sequenceRows.takeRows());
         results.clear();
+        releaseEntry();
         return messages.getOutbox().finishEntry(applied, position.getTimestampMillis(), lastSentBytes);
+    }
+
+    /** No budget counts an entry that the log has evicted, so no cursor of an idle shard may refer to it. */
+    private void releaseEntry() {
+        batch.releaseArray();
+        view.releaseArray();
+        prefetcher.releaseEntry();
+        messages.getInbox().releaseEntry();
     }
 
     void applyMessageCommand(CommandCursor command) {

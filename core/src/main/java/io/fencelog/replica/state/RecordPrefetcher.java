@@ -7,12 +7,13 @@ import io.fencelog.protocol.RecordBatch;
 /** Passes the records of one entry to {@link StateMachine#prefetch} in groups, which span batches: most have one record. */
 final class RecordPrefetcher {
     private static final int GROUP_RECORDS = 64;
+    private static final CommandCursor NO_COMMANDS = new CommandCursor(new byte[0]);
 
     private final StateMachine machine;
     private final MutableRecordView view;
 
     private final RecordBatch batch = new RecordBatch();
-    private CommandCursor commands = new CommandCursor(new byte[0]);
+    private CommandCursor commands = NO_COMMANDS;
     private int announcedCount;
 
     RecordPrefetcher(StateMachine machine, MutableRecordView view) {
@@ -23,6 +24,11 @@ final class RecordPrefetcher {
     /** Takes ownership of {@code entryCommands}, which must be before the first command. */
     void startEntry(CommandCursor entryCommands) {
         commands = entryCommands;
+    }
+
+    void releaseEntry() {
+        commands = NO_COMMANDS;
+        batch.releaseArray();
     }
 
     /** Called once before each record of the entry, applied or skipped, when the view has the entry's context. */

@@ -8,7 +8,7 @@ import java.util.Arrays;
 /** A reusable buffer in the layout of {@link AppliedEntry#results}. */
 final class ResultBuffer {
     /** Every shard has a buffer, so one that a large entry has grown is not kept. */
-    private static final int MAX_RETAINED_BYTES = 256 << 10;
+    private static final int MAX_RETAINED_BYTES = 32 << 10;
 
     private byte[] bytes = new byte[256];
     private int length;

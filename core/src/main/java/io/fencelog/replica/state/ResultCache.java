@@ -6,6 +6,8 @@ import io.fencelog.protocol.LogEntry;
 import io.fencelog.raft.BinarySearch;
 import io.fencelog.raft.EntryList;
 import java.util.Arrays;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -23,14 +25,16 @@ final class ResultCache {
     private static final int RECORD_COUNT_FIELD = 16;
     private static final int HEADER_BYTES = 20;
 
-    /** Smaller results of {@link #lastUsed} are part of a replica's fixed overhead. */
-    private static final int MIN_COUNTED_COPY_BYTES = 16 << 10;
-
     private static final int ROW_BUFFER_BYTES = 16 << 10;
     private static final ThreadLocal<byte[]> ROW_BUFFER = ThreadLocal.withInitial(() -> new byte[ROW_BUFFER_BYTES]);
 
     private final EntryList rows = new EntryList();
     private final LongFunction<LogEntry> log;
+
+    /** The results that do not fit into the row buffer, by position. They are not copied, and their rows have only a header. */
+    private final NavigableMap<Long, byte[]> largeResults = new TreeMap<>();
+
+    private long largeResultBytes;
 
     /** Consecutive lookups, and the subscribers of a shard, mostly need the same entry. */
     private @Nullable AppliedEntry lastUsed;
@@ -43,11 +47,16 @@ final class ResultCache {
 
     void add(AppliedEntry entry) {
         int rowBytes = HEADER_BYTES + entry.results().length;
-        byte[] row = rowBytes <= ROW_BUFFER_BYTES ? ROW_BUFFER.get() : new byte[rowBytes];
+        if (rowBytes > ROW_BUFFER_BYTES) {
+            largeResults.put(getEndPosition(), entry.results());
+            largeResultBytes += entry.results().length;
+            rowBytes = HEADER_BYTES;
+        }
+        byte[] row = ROW_BUFFER.get();
         LittleEndian.putLong(row, 0, entry.entry().index());
         LittleEndian.putLong(row, FIRST_OFFSET_FIELD, entry.firstOffset());
         LittleEndian.putInt(row, RECORD_COUNT_FIELD, entry.recordCount());
-        System.arraycopy(entry.results(), 0, row, HEADER_BYTES, entry.results().length);
+        System.arraycopy(entry.results(), 0, row, HEADER_BYTES, rowBytes - HEADER_BYTES);
         lastUsed = entry;
         lastUsedPosition = getEndPosition();
         rows.append(new LogEntry(lastUsedPosition, 0, LogEntry.Kind.COMMANDS, row, 0, rowBytes));
@@ -57,6 +66,9 @@ final class ResultCache {
         if (!isEmpty() && getLongField(getStartPosition(), LOG_INDEX_FIELD) <= logIndex) {
             rows.removeThrough(findLastPosition(LOG_INDEX_FIELD, logIndex));
         }
+        while (!largeResults.isEmpty() && largeResults.firstKey() < getStartPosition()) {
+            largeResultBytes -= largeResults.pollFirstEntry().getValue().length;
+        }
         if (lastUsedPosition < getStartPosition()) {
             lastUsed = null;
         }
@@ -65,11 +77,15 @@ final class ResultCache {
     AppliedEntry getEntry(long position) {
         if (lastUsed == null || lastUsedPosition != position) {
             LogEntry row = rows.getSlice(position);
+            byte[] results = largeResults.get(position);
             lastUsed = new AppliedEntry(
                     log.apply(getLongField(position, LOG_INDEX_FIELD)),
                     getFirstOffset(position),
                     LittleEndian.getInt(row.array(), row.offset() + RECORD_COUNT_FIELD),
-                    Arrays.copyOfRange(row.array(), row.offset() + HEADER_BYTES, row.offset() + row.length()));
+                    results != null
+                            ? results
+                            : Arrays.copyOfRange(
+                                    row.array(), row.offset() + HEADER_BYTES, row.offset() + row.length()));
             lastUsedPosition = position;
         }
         return lastUsed;
@@ -106,10 +122,7 @@ final class ResultCache {
     /** Omits the headers, which the log's overhead per entry covers. */
     long getByteCount() {
         long headerBytes = (getEndPosition() - getStartPosition()) * HEADER_BYTES;
-        int copyBytes = lastUsed == null ? 0 : lastUsed.results().length;
-        return rows.getBytesBetween(rows.getBaseIndex(), rows.getLastIndex())
-                - headerBytes
-                + (copyBytes < MIN_COUNTED_COPY_BYTES ? 0 : copyBytes);
+        return rows.getBytesBetween(rows.getBaseIndex(), rows.getLastIndex()) - headerBytes + largeResultBytes;
     }
 
     private long getLongField(long position, int field) {
