@@ -143,6 +143,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Load from several machines](several-generators.md)
 - [Nine machines in three regions](regions-first-run.md)
 - [The national workload at full size](national-run.md)
+- [What sets the tail of the national workload](national-tail.md)
+- [Three times the machines](many-machines.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
 - [Where the time goes in 0.6.0](time-breakdown-0.6.0.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
