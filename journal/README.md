@@ -13,6 +13,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What a keyed transfer allocates](keyed-allocation.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
+- [Fewer bytes per key](key-writes.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)

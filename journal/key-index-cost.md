@@ -51,6 +51,6 @@ A digest of 110 bytes takes 107 ns with the JDK's provider, and 191 ns with the 
 
 ## What remains
 
-- A flush and the first merge still write each key twice before it is in a run of useful size. Keys that expire are also rewritten when half of their run has expired, although the rest soon follows.
+- A flush and the first merge still write each key twice before it is in a run of useful size. [Packed pages](key-writes.md) make both writes smaller.
 - Flushes and merges share the snapshot writer with snapshots. A flush of 8 MiB is one task.
 - A batch is proposed only once all its lookups have ended, so one repetition or false positive delays it by an iteration of the event loop.

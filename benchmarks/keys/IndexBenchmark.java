@@ -40,7 +40,7 @@ import org.HdrHistogram.Histogram;
  * </pre>
  *
  * A step is {@code idle}, which waits for the background work, or KEYS,CACHE,RATE,SECONDS. KEYS is {@code random} or {@code ordered} to
- * look up and add new keys, {@code absent} only to look random ones up, or {@code stored} to look up the sample. CACHE is {@code warm}, or
+ * look up and add new keys, {@code expiring} for random ones with a retention of 500,000 keys per shard, {@code absent} only to look random ones up, or {@code stored} to look up the sample. CACHE is {@code warm}, or
  * {@code cold} to evict all files above 4 MiB from the page cache every 100 ms. RATE 0 is a closed loop.
  */
 public final class IndexBenchmark {
@@ -53,11 +53,12 @@ public final class IndexBenchmark {
     /** The default {@code snapshotIntervalBytes}, in records of 128 bytes. */
     private static final int SNAPSHOT_INTERVAL_KEYS = 131_072;
 
+    private static final long FIRST_MILLIS = 1_700_000_000_000L;
     private static final long ABSENT_OFFSET = -1;
     private static final int IDLE_MILLIS = 2000;
     private static final int MIN_EVICTED_FILE_BYTES = 4 << 20;
     private static final int POSIX_FADV_DONTNEED = 4;
-    private static final KeyLookup.Settled VERDICT = new KeyLookup.Settled(1, new byte[16], new byte[1]);
+    private static final int RETAINED_KEYS = 500_000;
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
 
     private final Path directory;
@@ -69,6 +70,7 @@ public final class IndexBenchmark {
     private final List<long[]> sample = new ArrayList<>();
     private final SplittableRandom random = new SplittableRandom();
     private final Histogram latencyMicros = new Histogram(2);
+    private boolean areKeysExpiring;
     private long startedCount;
     private long finishedCount;
     private volatile boolean isCold;
@@ -157,6 +159,7 @@ public final class IndexBenchmark {
 
     private void runStep(String step) throws Exception {
         String[] fields = step.split(",");
+        areKeysExpiring = fields[0].equals("expiring");
         isCold = fields[1].equals("cold");
         if (isCold) {
             evictFiles();
@@ -183,12 +186,13 @@ public final class IndexBenchmark {
         threads.runUntil(() -> finishedCount == startedCount, this::runTick);
         double keyCount = finishedCount;
         System.out.printf(
-                "%s: keys/s=%.0f p50us=%d p99us=%d runs=%d; per key: loopNs=%.0f loopAllocatedB=%.0f",
+                "%s: keys/s=%.0f p50us=%d p99us=%d runs=%d diskMB=%d; per key: loopNs=%.0f loopAllocatedB=%.0f",
                 step,
                 keyCount * 1e9 / (System.nanoTime() - startNanos),
                 latencyMicros.getValueAtPercentile(50),
                 latencyMicros.getValueAtPercentile(99),
                 Arrays.stream(indexes).mapToInt(index -> index.getUsage().runCount()).sum(),
+                Arrays.stream(indexes).mapToLong(index -> index.getUsage().diskBytes()).sum() / 1_000_000,
                 (THREADS.getCurrentThreadCpuTime() - loopNanos) / keyCount,
                 (THREADS.getCurrentThreadAllocatedBytes() - allocatedBytes) / keyCount);
         Map<String, Double> perKey = new TreeMap<>();
@@ -245,7 +249,15 @@ public final class IndexBenchmark {
 
     private void addKey(int shard, KeyId id) {
         KeyIndex index = indexes[shard];
-        index.addKey(id, VERDICT);
+        byte[] payloadHash = new byte[16];
+        random.nextBytes(payloadHash);
+        KeyLookup.Settled verdict = new KeyLookup.Settled(2L * addedKeyCounts[shard], payloadHash, new byte[1]);
+        // Each key of a shard advances its clock by 1 ms.
+        long timeMillis = FIRST_MILLIS + addedKeyCounts[shard];
+        index.addKey(id, areKeysExpiring ? verdict.withTimes(timeMillis, timeMillis) : verdict);
+        if (areKeysExpiring) {
+            index.setHorizonMillis(timeMillis - RETAINED_KEYS);
+        }
         if (++addedKeyCounts[shard] % SNAPSHOT_INTERVAL_KEYS == 0) {
             long keyCount = index.startFlush();
             index.awaitFlush(keyCount, isFlushed -> index.setSnapshotKeyCount(keyCount));

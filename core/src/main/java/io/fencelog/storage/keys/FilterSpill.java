@@ -25,6 +25,9 @@ final class FilterSpill extends FilterWrite {
 
     private static final double MAX_GROWTH = 1.7;
 
+    /** Merges across shared tags join them for good. The filter is built again once its tags name this many times more runs than new ones. */
+    private static final double MAX_TAG_SHARING = 1.5;
+
     private final List<KeyRun> coveredRuns;
     private final @Nullable DiskFilter previous;
     private final FilterTags tags;
@@ -58,13 +61,14 @@ final class FilterSpill extends FilterWrite {
 
     static FilterSpill create(StorageContext context, RunSet runs, long newSeed) {
         DiskFilter previous = runs.filters.getDiskFilter();
+        FilterTags tags = new FilterTags(runs.getRuns(), run -> 0, List.of());
         if (previous != null) {
-            FilterTags tags = new FilterTags(runs.getRuns(), run -> getCopiedTags(runs, run), previous.keyCounts());
-            if (tags.countKeys() <= previous.getCapacity()) {
-                return new FilterSpill(context, runs, previous, tags, previous.seed(), previous.pageCount());
+            FilterTags copied = new FilterTags(runs.getRuns(), run -> getCopiedTags(runs, run), previous.keyCounts());
+            if (copied.countKeys() <= previous.getCapacity()
+                    && copied.computeRunsPerKey() <= MAX_TAG_SHARING * tags.computeRunsPerKey()) {
+                return new FilterSpill(context, runs, previous, copied, previous.seed(), previous.pageCount());
             }
         }
-        FilterTags tags = new FilterTags(runs.getRuns(), run -> 0, List.of());
         double growth = new SplittableRandom(newSeed).nextDouble(MIN_GROWTH, MAX_GROWTH);
         int pageCount = 1 + (int) (growth * tags.countKeys() / FilterPage.MAX_MEAN_KEYS);
         return new FilterSpill(context, runs, null, tags, newSeed, pageCount);

@@ -17,6 +17,9 @@ final class FilterTags {
 
     private final Map<KeyRun, Integer> tagsByRun = new HashMap<>();
 
+    /** The sum over all keys of the runs with their tag. */
+    private long candidateCount;
+
     /** The runs of one new tag. */
     private static final class Group {
         final List<KeyRun> runs = new ArrayList<>();
@@ -53,6 +56,7 @@ final class FilterTags {
         for (Group group : groups) {
             int newTag = keyCounts.size();
             keyCounts.add(group.keyCount);
+            candidateCount += group.keyCount * group.runs.size();
             group.runs.forEach(run -> tagsByRun.put(run, newTag));
             Arrays.setAll(newTags, tag -> ((group.previousMask >>> tag) & 1) == 0 ? newTags[tag] : newTag);
         }
@@ -61,6 +65,11 @@ final class FilterTags {
     /** Returns {@link FilterPage#NO_TAG} for a run whose keys all have a time. */
     int getTag(KeyRun run) {
         return tagsByRun.getOrDefault(run, FilterPage.NO_TAG);
+    }
+
+    /** Returns the mean number of runs that the tag of a key names. */
+    double computeRunsPerKey() {
+        return (double) candidateCount / Math.max(1, countKeys());
     }
 
     long countKeys() {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Except during recovery, only the event loop calls it, and no method blocks.
  */
 public final class KeyIndex {
-    /** Runs whose keys all have a time are merged up to this share of the index, which keeps their number logarithmic. */
+    /** Runs whose keys all have a time or an expiry are merged up to this share of the index, which keeps their number logarithmic. */
     private static final int TIMED_RUN_DIVISOR = 16;
 
     final RunSet runs;
@@ -332,8 +332,9 @@ public final class KeyIndex {
         if (node.isDiskFull()) {
             return List.of();
         }
-        long maxTimedBytes =
-                Math.max(256L * node.context.options.ioBytes(), getUsage().diskBytes() / TIMED_RUN_DIVISOR);
+        // With a retention, a merge of most of a small index would copy keys that are about to expire.
+        long minTimedBytes = (runs.horizonMillis == 0 ? 256L : 8L) * node.context.options.ioBytes();
+        long maxTimedBytes = Math.max(minTimedBytes, getUsage().diskBytes() / TIMED_RUN_DIVISOR);
         List<KeyRun> sources = RunMerge.selectSources(runs.getRuns(), snapshotKeyCount, maxTimedBytes);
         // One source without a filter would leave the whole result without one.
         long uncoveredCount = sources.stream()

@@ -1,6 +1,7 @@
 package io.fencelog.storage.keys;
 
 import io.fencelog.api.table.Hashing;
+import io.fencelog.protocol.LittleEndian;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.FileSource;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable file with the sorted entries of a range of ordinals. Thread-safe. The methods that take a file block.
  *
  * <pre>
- * per group: pages of entries, one page with the last ID of each of those, the pages of the group's filter
+ * per group: pages of entries ({@link PageLayout}), one page with the last ID of each of those, the pages of the group's filter
  * the {@link GroupTable}
  * the {@link RunFooter}
  * </pre>
@@ -98,11 +99,9 @@ public final class KeyRun {
         if (!KeyFilter.mayContain(page, block % KeyFilter.BLOCKS_PER_PAGE, hash)) {
             return null;
         }
-        byte[] lastIds = readPage(file, group.getLastIdsPage());
-        byte[] entries = readPage(
-                file,
-                group.firstPage()
-                        + KeyEntries.findCeilingRow(lastIds, KeyEntries.ID_BYTES, group.entryPageCount(), id));
+        byte[] lastIds = RunPages.readContents(file, name.getFileId(), group.getLastIdsPage(), 1);
+        int row = KeyEntries.findCeilingRow(lastIds, KeyEntries.ID_BYTES, group.entryPageCount(), id);
+        byte[] entries = readEntries(file, group.firstPage() + row, 1);
         for (int index = 0; index < entries.length; index += KeyEntries.getLength(entries, index)) {
             if (KeyEntries.compareIds(entries, index, id, 0) == 0) {
                 return KeyEntries.decodeVerdict(entries, index);
@@ -112,7 +111,7 @@ public final class KeyRun {
     }
 
     byte[] readEntries(DiskFile file, GroupTable.Group group) throws IOException {
-        return RunPages.readContents(file, name.getFileId(), group.firstPage(), group.entryPageCount());
+        return readEntries(file, group.firstPage(), group.entryPageCount());
     }
 
     /** Returns the entries of a group without those of damaged pages. No entry spans two pages. */
@@ -122,7 +121,7 @@ public final class KeyRun {
             GroupTable.Group group = groups.readGroup(file, groupNumber);
             for (int page = group.firstPage(); page < group.getLastIdsPage(); page++) {
                 try {
-                    entries.writeBytes(readPage(file, page));
+                    entries.writeBytes(readEntries(file, page, 1));
                 } catch (DamagedFileException expected) {
                     // The keys of this page are abandoned.
                 }
@@ -142,7 +141,15 @@ public final class KeyRun {
         return (groups.getEndPage() + 1L) * Disk.PAGE_BYTES;
     }
 
-    private byte[] readPage(DiskFile file, int page) throws IOException {
-        return RunPages.readContents(file, name.getFileId(), page, 1);
+    private byte[] readEntries(DiskFile file, int firstPage, int pageCount) throws IOException {
+        ByteBuffer pages = LittleEndian.wrap(new byte[pageCount * Disk.PAGE_BYTES]);
+        RunPages.readPages(file, name.getFileId(), firstPage, pages);
+        EntryPage page = new EntryPage();
+        ByteArrayOutputStream entries = new ByteArrayOutputStream(0);
+        for (int index = 0; index < pages.limit(); index += Disk.PAGE_BYTES) {
+            page.loadPage(footer, pages, index);
+            entries.write(page.entries, 0, page.length);
+        }
+        return entries.toByteArray();
     }
 }

@@ -11,8 +11,10 @@ import java.nio.ByteBuffer;
 
 /** Reads the entries of a run in order, one group at a time. Damage withdraws the run. Blocks; for one thread at a time. */
 final class RunCursor {
+    private final EntryPage page = new EntryPage();
+
     /** Holds the current entry at {@link #index}. */
-    byte[] entries = new byte[0];
+    final byte[] entries = page.entries;
 
     int index;
 
@@ -23,7 +25,6 @@ final class RunCursor {
     private int nextGroup;
     private int nextPageIndex;
     private int nextIndex;
-    private int pageEndIndex;
 
     RunCursor(FileSource source, RunSet runs, KeyRun run) {
         this.source = source;
@@ -33,12 +34,12 @@ final class RunCursor {
 
     /** Moves to the first or next entry, and returns false if there is none. */
     boolean advance() throws IOException {
-        if (nextIndex == pageEndIndex) {
+        if (nextIndex == page.length) {
             if (nextPageIndex == pages.limit() && !readNextGroup()) {
                 return false;
             }
-            nextIndex = nextPageIndex;
-            pageEndIndex = nextIndex + RunPages.getContentLength(pages, nextPageIndex);
+            page.loadPage(run.footer, pages, nextPageIndex);
+            nextIndex = 0;
             nextPageIndex += Disk.PAGE_BYTES;
         }
         index = nextIndex;
@@ -57,9 +58,8 @@ final class RunCursor {
         try (DiskFile file = FileBytes.openExisting(source, run.name)) {
             GroupTable.Group group = run.groups.readGroup(file, nextGroup++);
             int length = group.entryPageCount() * Disk.PAGE_BYTES;
-            if (length > entries.length) {
-                entries = new byte[length];
-                pages = LittleEndian.wrap(entries);
+            if (length > pages.capacity()) {
+                pages = LittleEndian.wrap(new byte[length]);
             }
             RunPages.readPages(
                     file, run.name.getFileId(), group.firstPage(), pages.clear().limit(length));

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
  * @param untimedCount the entries whose keys have no time; the times of the others are in the given range
  * @param horizonMillis keys with a lower time may have been dropped
  * @param hasAbandonedKeys whether an operator has given up keys of this run, or of a run from which it was copied
+ * @param isPacked whether the pages have a {@link PageLayout}; before directory format 6, they hold whole entries
  * @param expiryQuantiles see {@link ExpirySample#computeQuantiles}; empty unless an entry has a stored expiry
  */
 record RunFooter(
@@ -24,13 +25,18 @@ record RunFooter(
         long maxTimeMillis,
         long horizonMillis,
         boolean hasAbandonedKeys,
+        boolean isPacked,
         long[] expiryQuantiles) {
+    private static final int ABANDONED_FLAG = 1;
+    private static final int PACKED_FLAG = 2;
     private static final int BYTES = Integer.BYTES + 6 * Long.BYTES + 1;
 
     static RunFooter decode(FileHeader header, byte[] bytes) throws DamagedFileException {
         ByteBuffer input = LittleEndian.wrap(bytes);
         header.checkPrefixOf(input);
         input.position(FileHeader.BYTES);
+        // Footers before directory format 5 end before the flags.
+        int flags = input.remaining() < BYTES ? 0 : input.get(FileHeader.BYTES + BYTES - 1);
         return new RunFooter(
                 input.getLong(),
                 input.getInt(),
@@ -39,9 +45,9 @@ record RunFooter(
                 input.getLong(),
                 input.getLong(),
                 input.getLong(),
-                // Footers before directory format 5 end here.
-                input.hasRemaining() && input.get() != 0,
-                readRemainingLongs(input));
+                (flags & ABANDONED_FLAG) != 0,
+                (flags & PACKED_FLAG) != 0,
+                readRemainingLongs(input.position(Math.min(bytes.length, FileHeader.BYTES + BYTES))));
     }
 
     private static long[] readRemainingLongs(ByteBuffer input) {
@@ -55,7 +61,7 @@ record RunFooter(
         ByteBuffer output = LittleEndian.wrap(bytes).put(header.encode());
         output.putLong(seed).putInt(groupCount).putLong(entryCount).putLong(untimedCount);
         output.putLong(minTimeMillis).putLong(maxTimeMillis).putLong(horizonMillis);
-        output.put((byte) (hasAbandonedKeys ? 1 : 0));
+        output.put((byte) ((hasAbandonedKeys ? ABANDONED_FLAG : 0) | (isPacked ? PACKED_FLAG : 0)));
         output.asLongBuffer().put(expiryQuantiles);
         return bytes;
     }

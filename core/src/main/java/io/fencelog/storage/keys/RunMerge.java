@@ -16,6 +16,10 @@ final class RunMerge implements RunJob.Step {
     private static final int MIN_GROWTH_OF_MIXED_SIZES = 3;
 
     private static final double MIN_EXPIRED_SHARE = 0.5;
+
+    /** The same if most of the rest expires soon, so that its copy would be wasted. */
+    private static final double MIN_EXPIRED_SHARE_OF_EXPIRING_RUN = 0.95;
+
     private static final double MIN_EXPIRED_SHARE_ON_FULL_DISK = 0.05;
 
     /** Whether this merge only rewrites one run without its expired keys. */
@@ -40,7 +44,8 @@ final class RunMerge implements RunJob.Step {
     /**
      * Returns the adjacent runs below {@code endOrdinal} that are worth rewriting, or none.
      *
-     * @param maxTimedBytes the size from which a run whose keys all have a time stays as it is: lookups of other times skip it
+     * @param maxTimedBytes the size from which a run of keys with a time or an expiry stays as it is: lookups of other times skip it,
+     *     and it frees its space without a copy
      */
     static List<KeyRun> selectSources(List<KeyRun> runs, long endOrdinal, long maxTimedBytes) {
         for (int first = 0; first < runs.size() && runs.get(first).endOrdinal <= endOrdinal; first++) {
@@ -52,7 +57,7 @@ final class RunMerge implements RunJob.Step {
                 KeyRun run = runs.get(last);
                 if (run.endOrdinal > endOrdinal
                         || (last > first && run.fromOrdinal > runs.get(last - 1).endOrdinal)
-                        || (run.footer.untimedCount() == 0 && run.getFileBytes() >= maxTimedBytes)) {
+                        || (hasTimes(run) && run.getFileBytes() >= maxTimedBytes)) {
                     break;
                 }
                 totalBytes += run.getFileBytes();
@@ -95,8 +100,25 @@ final class RunMerge implements RunJob.Step {
     /** Returns whether enough of {@code run} has expired, and a copy of the rest fits in {@code freeBytes}. */
     static boolean isExpiryDue(KeyRun run, long horizonMillis, boolean isDiskFull, long freeBytes) {
         double expiredShare = computeExpiredShare(run, horizonMillis);
-        return expiredShare >= (isDiskFull ? MIN_EXPIRED_SHARE_ON_FULL_DISK : MIN_EXPIRED_SHARE)
-                && (1 - expiredShare) * run.getFileBytes() <= freeBytes;
+        boolean isDue = isDiskFull
+                ? expiredShare >= MIN_EXPIRED_SHARE_ON_FULL_DISK
+                : expiredShare >= MIN_EXPIRED_SHARE_OF_EXPIRING_RUN
+                        || (expiredShare >= MIN_EXPIRED_SHARE && !isRestExpiringSoon(run, horizonMillis, expiredShare));
+        return isDue && (1 - expiredShare) * run.getFileBytes() <= freeBytes;
+    }
+
+    /** Returns whether half of the remaining keys expire within twice the time since the first one expired. */
+    private static boolean isRestExpiringSoon(KeyRun run, long horizonMillis, double expiredShare) {
+        long[] quantiles = run.footer.expiryQuantiles();
+        long firstExpiryMillis = quantiles.length > 0 ? quantiles[0] : run.footer.minTimeMillis();
+        long laterHorizonMillis = horizonMillis + 2 * (horizonMillis - firstExpiryMillis);
+        return computeExpiredShare(run, laterHorizonMillis) > (1 + expiredShare) / 2;
+    }
+
+    private static boolean hasTimes(KeyRun run) {
+        long[] quantiles = run.footer.expiryQuantiles();
+        return run.footer.untimedCount() == 0
+                || (quantiles.length > 0 && quantiles[quantiles.length - 1] != KeyEntries.NO_EXPIRY);
     }
 
     /** Returns the free space with which {@link #isExpiryDue} holds once every time in {@code run} has expired, or 0. */

@@ -20,7 +20,7 @@ final class RunWriter {
     private final PageFileWriter file;
     private final long seed;
     private final int entryPagesPerGroup;
-    private final ByteBuffer entryPage = ByteBuffer.allocate(RunPages.CONTENT_BYTES);
+    private final PageBuilder entryPage = new PageBuilder();
     private final ByteBuffer lastIds = ByteBuffer.allocate(RunPages.CONTENT_BYTES);
     private final ByteArrayOutputStream groupRows = new ByteArrayOutputStream();
     private final byte[] lastId = KeyEntries.encodeId(KeyId.MIN);
@@ -39,7 +39,7 @@ final class RunWriter {
         file = new PageFileWriter(context, replica);
         this.seed = Hashing.mix(seed + file.draftName.getFileId());
         entryPagesPerGroup = Math.min(MAX_ENTRY_PAGES_PER_GROUP, context.options.ioBytes() / Disk.PAGE_BYTES);
-        groupHashes = new long[entryPagesPerGroup * RunPages.CONTENT_BYTES / KeyEntries.FIXED_BYTES];
+        groupHashes = new long[entryPagesPerGroup * PageLayout.MAX_ENTRY_BYTES / KeyEntries.FIXED_BYTES];
     }
 
     void markAbandonedKeys() {
@@ -62,14 +62,12 @@ final class RunWriter {
         if (order == 0 || expiryMillis < horizonMillis) {
             return;
         }
-        int length = KeyEntries.getLength(array, index);
-        if (length > entryPage.remaining()) {
+        while (!entryPage.tryAddEntry(array, index)) {
             finishEntryPage();
             if (lastIds.position() == entryPagesPerGroup * KeyEntries.ID_BYTES) {
                 finishGroup();
             }
         }
-        entryPage.put(array, index, length);
         System.arraycopy(array, index, lastId, 0, lastId.length);
         groupHashes[groupEntryCount++] = KeyEntries.hashId(array, index, seed);
         entryCount++;
@@ -102,6 +100,7 @@ final class RunWriter {
                 KeyEntries.getTimeMillis(lastId, 0),
                 horizonMillis,
                 hasAbandonedKeys,
+                true,
                 hasStoredExpiry ? expiries.computeQuantiles() : new long[0]);
         file.addPages(ByteBuffer.wrap(rows));
         file.addPages(ByteBuffer.wrap(footer.encode(context.header)));
@@ -122,8 +121,7 @@ final class RunWriter {
     }
 
     private void finishEntryPage() throws IOException {
-        file.addPages(entryPage.flip());
-        entryPage.clear();
+        file.addPages(entryPage.finishPage());
         lastIds.put(lastId);
     }
 
