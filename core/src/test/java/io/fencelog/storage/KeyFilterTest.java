@@ -21,11 +21,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The filters over all runs of a replica. The budget holds about 1,200 keys of one replica. */
-class KeyFilterTest {
-    private static final long FIRST_MILLIS = 1_700_000_000_000L;
+class KeyFilterTest extends KeyStorageTestBase {
     private static final int NEW_KEY_COUNT = 2000;
 
-    private final StorageFixture node = StorageFixture.createWithEntries(3);
     private IntFunction<KeyId> idFunction = KeyFilterTest::createRandomId;
 
     KeyFilterTest() throws IOException {
@@ -206,20 +204,12 @@ class KeyFilterTest {
                 .filter(name -> name.contains("filter_"))
                 .toList();
         node.saveSnapshot(3);
-        MemoryDisk original = node.disk.copy(true);
-        assertThat(original.listFiles()).containsAll(filterNames);
+        assertThat(node.disk.copy(true).listFiles()).containsAll(filterNames);
         node.options = node.options.withKeyMemoryBytes(1 << 10);
-        int crashPoint = 0;
-        for (boolean crashed = true; crashed; crashPoint++) {
-            node.disk = original.copy(true);
-            restart(800);
-            crashed = node.crashesAt(crashPoint, () -> node.runMillis(2000));
-            node.disk.crash(node.random);
-            restart(800);
+        crashAtEachWrite(800, () -> {
             node.runMillis(200);
             assertKeys(800);
-        }
-        assertThat(crashPoint).isGreaterThan(15);
+        });
         assertThat(node.disk.listFiles()).doesNotContainAnyElementsOf(filterNames);
     }
 
@@ -235,13 +225,7 @@ class KeyFilterTest {
         assertThat(names).hasSize(2);
         for (String name : names) {
             for (int position = 0; position < original.getFileBytes(name); position += Disk.PAGE_BYTES) {
-                node.disk = original.copy(true);
-                node.disk.flipBit(name, (long) Byte.SIZE * position);
-                assertThat(DirectoryInspector.inspectDirectory(node.disk).damage())
-                        .singleElement()
-                        .asString()
-                        .startsWith(name);
-                restart(4000);
+                restartWithDamage(original, name, position, 4000);
                 node.runMillis(200);
 
                 assertKeys(4000);
@@ -279,10 +263,7 @@ class KeyFilterTest {
 
         KeyTransfer transfer = getIndex().getTransfer();
         while (!getIndex().getGaps().isEmpty()) {
-            byte[] chunk = donor.awaitResult(callback -> donor.getStore()
-                    .getKeyIndex()
-                    .getTransfer()
-                    .exportChunk(transfer.findNextCursor(0), (bytes, next) -> callback.accept(bytes)));
+            byte[] chunk = exportNextChunk(donor, transfer);
             node.<Boolean>awaitResult(callback -> transfer.importChunk(chunk, callback));
         }
 
@@ -309,16 +290,6 @@ class KeyFilterTest {
         node.runMillis(5000);
 
         assertThat(node.disk.listFiles()).noneMatch(name -> name.contains("filter_") || name.startsWith("key"));
-    }
-
-    private KeyIndex getIndex() {
-        return node.getStore().getKeyIndex();
-    }
-
-    private void restart(int snapshotKeyCount) throws IOException {
-        node.start();
-        getIndex().recover(snapshotKeyCount);
-        getIndex().finishReplay();
     }
 
     private void addKeys(int fromOrdinal, int endOrdinal) {

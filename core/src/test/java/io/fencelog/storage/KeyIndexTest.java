@@ -25,10 +25,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-class KeyIndexTest {
-    private static final long FIRST_MILLIS = 1_700_000_000_000L;
-
-    private final StorageFixture node = StorageFixture.createWithEntries(3);
+class KeyIndexTest extends KeyStorageTestBase {
 
     KeyIndexTest() throws IOException {}
 
@@ -102,17 +99,7 @@ class KeyIndexTest {
     @Test
     void crashAtAnyWriteOfAMergeLosesNoKey() throws IOException {
         storeKeys(0, 600);
-        MemoryDisk original = node.disk.copy(true);
-        int crashPoint = 0;
-        for (boolean crashed = true; crashed; crashPoint++) {
-            node.disk = original.copy(true);
-            restart(600);
-            crashed = node.crashesAt(crashPoint, () -> node.runMillis(2000));
-            node.disk.crash(node.random);
-            restart(600);
-            assertKeys(node, 600);
-        }
-        assertThat(crashPoint).isGreaterThan(15);
+        crashAtEachWrite(600, () -> assertKeys(node, 600));
     }
 
     @Test
@@ -122,13 +109,7 @@ class KeyIndexTest {
         MemoryDisk original = node.disk;
         for (String name : node.listFiles("keys_")) {
             for (int position = 0; position < original.getFileBytes(name); position += 1021) {
-                node.disk = original.copy(true);
-                node.disk.flipBit(name, (long) Byte.SIZE * position);
-                assertThat(DirectoryInspector.inspectDirectory(node.disk).damage())
-                        .singleElement()
-                        .asString()
-                        .startsWith(name);
-                restart(300);
+                restartWithDamage(original, name, position, 300);
                 assertThat(IntStream.range(0, 300).mapToObj(ordinal -> lookUpKey(node, ordinal)))
                         .doesNotContain(KeyLookup.Missing.ABSENT);
                 node.runUntil(() -> !getIndex().getGaps().isEmpty());
@@ -173,9 +154,7 @@ class KeyIndexTest {
 
         KeyTransfer transfer = index.getTransfer();
         while (!index.getGaps().isEmpty()) {
-            byte[] chunk = node.awaitResult(callback -> getIndex()
-                    .getTransfer()
-                    .exportChunk(transfer.findNextCursor(0), (bytes, next) -> callback.accept(bytes)));
+            byte[] chunk = exportNextChunk(node, transfer);
             byte[] damaged = Arrays.copyOf(
                     chunk, node.random.nextBoolean() ? chunk.length : 1 + node.random.nextInt(chunk.length));
             damaged[node.random.nextInt(damaged.length)]++;
@@ -231,10 +210,6 @@ class KeyIndexTest {
         assertThat(lookUpKey(node, 2997)).isInstanceOf(KeyLookup.Settled.class);
     }
 
-    private KeyIndex getIndex() {
-        return node.getStore().getKeyIndex();
-    }
-
     private void addKeys(int fromOrdinal, int endOrdinal) {
         IntStream.range(fromOrdinal, endOrdinal)
                 .forEach(ordinal -> getIndex().addKey(createId(ordinal), createVerdict(ordinal)));
@@ -243,12 +218,6 @@ class KeyIndexTest {
     private void storeKeys(int fromOrdinal, int endOrdinal) {
         addKeys(fromOrdinal, endOrdinal);
         node.saveSnapshot(3);
-    }
-
-    private void restart(int snapshotKeyCount) throws IOException {
-        node.start();
-        getIndex().recover(snapshotKeyCount);
-        getIndex().finishReplay();
     }
 
     /** Requires the verdicts of the first {@code count} keys, and that as many further keys are absent. */
