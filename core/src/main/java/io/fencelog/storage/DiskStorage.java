@@ -1,5 +1,7 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.DiskMeter;
+
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
@@ -97,14 +99,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         space = new SpaceManager(context.disk, context.reader, context.options, compactor, shards.values());
         quotaProbe = new QuotaProbe(context);
         WalFiles walFiles = new WalFiles(context.disk, context.fileIds, context.openFiles, context.options);
-        WalWriter walWriter = new WalWriter(
-                walFiles,
-                scan.layout,
-                identity.getFrameFormat(),
-                identity.generation(),
-                context.options,
-                context.time,
-                context.scheduler.commits);
+        WalWriter walWriter = new WalWriter(walFiles, scan.layout, identity.getFrameFormat(), identity.generation(), context.options, context.time, context.scheduler.commits);
         wal = new WriteAheadLog(walWriter, context.walWriter, context.time, this::onWalFileReleased);
         pool = new WalFilePool(wal, walFiles, context.reader, context.deleter, context.scheduler, context.options);
         marker = new MarkerFile(context, wal, identity.generation(), scan.markers, shards.keySet());
@@ -362,6 +357,10 @@ public final class DiskStorage implements Storage, AutoCloseable {
     @Override
     public DiskScheduler getScheduler() {
         return context.scheduler;
+    }
+
+    public DiskMeter getMeter() {
+        return context.meter;
     }
 
     @Override

@@ -122,7 +122,7 @@ class KeyFilterTest {
     void restartReadsTheStoredFiltersInsteadOfTheRuns() throws IOException {
         storeKeys(0, 20_000);
         node.stop();
-        node.options = new StorageOptions(32 << 10, 64 << 10, 8 << 10, 400, 4 << 10, 64 << 10, 0, 4 << 10, nanos -> {});
+        node.options = new StorageOptions(32 << 10, 64 << 10, 8 << 10, 400, 4 << 10, 64 << 10, 0, 4 << 10, 1);
         restart(20_000);
 
         assertThat(countReads(() -> node.runMillis(1000))).isLessThan(30);

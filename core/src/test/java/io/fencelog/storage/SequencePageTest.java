@@ -21,8 +21,7 @@ class SequencePageTest {
     @Test
     void readsLargeRecordsInPagesThatOmitNone() throws IOException {
         StorageFixture node = new StorageFixture(new MemoryDisk(), 1);
-        node.options =
-                new StorageOptions(2 << 20, 32 << 20, 4 << 20, 4 << 10, 64 << 10, 8 << 20, 0, 64 << 10, nanos -> {});
+        node.options = new StorageOptions(2 << 20, 32 << 20, 4 << 20, 4 << 10, 64 << 10, 8 << 20, 0, 64 << 10, 1);
         node.open();
         node.storage.createShard(0).saveHardState(new HardState(1, StorageFixture.NODE_ID, DiskTrust.INTACT));
         node.payloadBytes = OptionalInt.of(100_000);

@@ -75,8 +75,7 @@ final class StorageFixture implements TimeSource {
     }
 
     static StorageOptions createOptions(int segmentBytes) {
-        return new StorageOptions(
-                32 << 10, 64 << 10, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, 64 << 10, nanos -> {});
+        return new StorageOptions(32 << 10, 64 << 10, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, 64 << 10, 1);
     }
 
     /** Returns an open storage whose shard 0 is trusted and has applied {@code entryCount} entries of term 1. */

@@ -62,7 +62,6 @@ class UnevenRecordSizesTest {
     }
 
     private static StorageOptions createOptions(int segmentBytes) {
-        return new StorageOptions(
-                512 << 10, 2 << 20, segmentBytes, 4 << 10, 64 << 10, 8 << 20, 0, 64 << 10, nanos -> {});
+        return new StorageOptions(512 << 10, 2 << 20, segmentBytes, 4 << 10, 64 << 10, 8 << 20, 0, 64 << 10, 1);
     }
 }

@@ -20,8 +20,8 @@ class WalCirculationTest {
 
     @BeforeEach
     void fillDisk() throws IOException {
-        node.options = new StorageOptions(
-                FILE_BYTES, 4 * FILE_BYTES, 1 << 20, 400, 4 << 10, 16 * FILE_BYTES, 0, 64 << 10, nanos -> {});
+        node.options =
+                new StorageOptions(FILE_BYTES, 4 * FILE_BYTES, 1 << 20, 400, 4 << 10, 16 * FILE_BYTES, 0, 64 << 10, 1);
         node.payloadBytes = OptionalInt.of(1000);
         node.open();
         node.storage.createShard(0).saveHardState(new HardState(1, StorageFixture.NODE_ID, DiskTrust.INTACT));

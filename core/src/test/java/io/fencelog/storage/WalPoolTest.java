@@ -35,8 +35,8 @@ class WalPoolTest {
     private static final int SHARD_COUNT = 4;
     private static final int ENTRY_COUNT = 400;
     private static final int ENTRIES_PER_FLUSH = 20;
-    private static final StorageOptions OPTIONS = new StorageOptions(
-            128 << 10, 256 << 10, 64 << 10, 4 << 10, 16 << 10, 128 << 10, 400 << 10, 64 << 10, nanos -> {});
+    private static final StorageOptions OPTIONS =
+            new StorageOptions(128 << 10, 256 << 10, 64 << 10, 4 << 10, 16 << 10, 128 << 10, 400 << 10, 64 << 10, 1);
 
     private final MemoryDisk releasedDirectory = loadDirectory();
     private final StorageFixture node = createNode();

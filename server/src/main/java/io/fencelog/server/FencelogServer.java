@@ -117,21 +117,20 @@ public final class FencelogServer implements AutoCloseable {
                         IoThreads.getThreadCount(options.processorCount()),
                         options.fatalErrorHandler()));
         NodeMetrics metrics = new NodeMetrics();
-        StorageOptions storageOptions = config.createStorageOptions(options.heapBytes())
-                .withDiskNodeCount(options.processNodeCount())
-                .withSyncNanosListener(metrics::recordSyncLatency);
+        StorageOptions storageOptions =
+                config.createStorageOptions(options.heapBytes()).withDiskNodeCount(options.processNodeCount());
         StorageExecutors executors = threads.createStorageExecutors(
                 task -> loop.join().executeGuarded(task), () -> loop.join().isHalted());
         Disk localDisk = new LocalDisk(node.dataDirectory());
-        Disk disk = config.faultInjection() ? new DelayingDisk(localDisk, node.getDiskDelayFile()) : localDisk;
+        Disk disk = config.faultInjection() ? new SlowDisk(localDisk, node) : localDisk;
         CompletableFuture<DiskStorage> storage = threads.startStep(
                 "start-storage",
                 () -> DiskStorage.open(
                         disk, config.clusterId(), node.id(), storageOptions, executors, TimeSource.SYSTEM));
         resources.push(() -> closeIfStarted(storage));
-        if (disk instanceof DelayingDisk delayingDisk) {
-            threads.repeatTask("disk-delay", delayingDisk::reloadDelay, DelayingDisk.POLL_MILLIS);
-            resources.push(delayingDisk::disableDelay);
+        if (disk instanceof SlowDisk slowDisk) {
+            threads.repeatTask("disk-delay", slowDisk::reloadControls, SlowDisk.POLL_MILLIS);
+            resources.push(slowDisk::disableFaults);
         }
         resources.push(() -> loop.join().stop());
 
@@ -160,6 +159,8 @@ public final class FencelogServer implements AutoCloseable {
                 Executors.newFixedThreadPool(threadCount, threads.createThreadFactory("recovery"));
         try {
             DiskStorage openedStorage = BackgroundThreads.awaitResult(storage);
+            openedStorage.getScheduler().commits.setSyncListener(metrics::recordSyncLatency);
+            metrics.setDiskMeter(openedStorage.getMeter());
             auditLog.fillReserve();
             LOG.info(
                     "node {} has read its write-ahead log, and is loading replicaCount={}",

@@ -21,7 +21,7 @@ class LaggingFollowerScenarioTest extends Scenario {
 
     /** With the usual small files, these disks could not even write the segments. */
     private static final StorageOptions LARGE_FILES =
-            new StorageOptions(1 << 20, 4 << 20, 1 << 20, 16 << 10, 256 << 10, 0, 0, 8 << 10, nanos -> {});
+            new StorageOptions(1 << 20, 4 << 20, 1 << 20, 16 << 10, 256 << 10, 0, 0, 8 << 10, 1);
 
     private List<ActiveFault> slowDisks = List.of();
 

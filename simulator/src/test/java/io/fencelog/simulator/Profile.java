@@ -35,7 +35,7 @@ record Profile(
 
     /** Sizes at which a few hundred small writes roll, recycle, seal and scrub files. */
     private static final StorageOptions SMALL_FILES =
-            new StorageOptions(64 << 10, 128 << 10, 16 << 10, 512, 8 << 10, 256 << 10, 16 << 10, 8 << 10, nanos -> {});
+            new StorageOptions(64 << 10, 128 << 10, 16 << 10, 512, 8 << 10, 256 << 10, 16 << 10, 8 << 10, 1);
 
     private static final List<Integer> REPLICA_COUNTS = List.of(1, 2, 3, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5, 5, 5, 5);
 
@@ -250,7 +250,7 @@ record Profile(
                 4L * walFileBytes,
                 drawSize(random, 1024, 64 << 10),
                 segmentBytes / 2,
-                nanos -> {});
+                1);
     }
 
     /** Draws uniformly on a logarithmic scale, so that small sizes are as likely as large ones. */

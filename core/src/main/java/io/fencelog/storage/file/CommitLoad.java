@@ -1,5 +1,7 @@
 package io.fencelog.storage.file;
 
+import java.util.function.LongConsumer;
+
 import io.fencelog.protocol.TimeSource;
 
 /** Measures how much of the disk the write-ahead log needs. Thread-safe, with one thread for each method that updates it. */
@@ -32,6 +34,7 @@ public final class CommitLoad {
     private final TimeSource time;
     private final double busyBytesPerSecond;
     private volatile Reduction reduction;
+    private volatile LongConsumer syncListener = nanos -> {};
     private double usualNanos;
 
     private record Reduction(double headroom, long nanos) {}
@@ -43,7 +46,13 @@ public final class CommitLoad {
         reduction = new Reduction(1, time.getMonotonicNanos());
     }
 
+    /** {@code listener} receives the nanoseconds of each later write and fsync of the WAL, on the WAL executor. */
+    public void setSyncListener(LongConsumer listener) {
+        syncListener = listener;
+    }
+
     public void onFrameSynced(long durationNanos, int frameBytes) {
+        syncListener.accept(durationNanos);
         rate.addBytes(frameBytes);
         long latencyNanos = Math.max(0, durationNanos - (long) TRANSFER_NANOS_PER_BYTE * frameBytes);
         if (latencyNanos > TOLERANCE_NANOS + SLOW_TO_USUAL_RATIO * usualNanos) {

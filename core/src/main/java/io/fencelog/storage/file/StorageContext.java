@@ -3,6 +3,7 @@ package io.fencelog.storage.file;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.FileSource;
+import io.fencelog.storage.disk.ObservedDisk;
 import io.fencelog.storage.disk.QuotaDisk;
 import io.fencelog.storage.disk.UncachedFiles;
 import java.nio.ByteBuffer;
@@ -29,6 +30,7 @@ public final class StorageContext {
     public final FileIds fileIds;
     public final OpenFiles openFiles;
     public final DiskScheduler scheduler;
+    public final DiskMeter meter;
 
     /** Holds {@code ioBytes}. Snapshot writer only. */
     public final ByteBuffer snapshotBuffer;
@@ -44,7 +46,8 @@ public final class StorageContext {
             FileHeader header,
             int generation) {
         scheduler = new DiskScheduler(time, options.ioBytes(), options.diskNodeCount());
-        disk = new QuotaDisk(volume, options.walRetainedBytes(), scheduler::onBytesWritten);
+        meter = new DiskMeter(scheduler::onBytesWritten);
+        disk = new QuotaDisk(new ObservedDisk(volume, meter::createListener), options.walRetainedBytes());
         this.options = options;
         this.time = time;
         this.header = header;

@@ -2,7 +2,6 @@ package io.fencelog.storage.file;
 
 import io.fencelog.api.Limits;
 import io.fencelog.storage.disk.Disk;
-import java.util.function.LongConsumer;
 
 /**
  * File sizes and pacing of one node's storage. A directory may be reopened with different options.
@@ -16,7 +15,6 @@ import java.util.function.LongConsumer;
  * @param scrubBytesPerSecond the rate at which stored checksums are verified; 0 disables the scrub
  * @param keyMemoryBytes the memory of the key index: an eighth on the heap for its memory tables, and the rest outside it for its filters
  * @param diskNodeCount the nodes that share the disk, this one included. They divide its bandwidth and its reserve
- * @param syncNanosListener receives the duration of each write-ahead log write and fsync, on the WAL executor
  */
 public record StorageOptions(
         int walFileBytes,
@@ -27,8 +25,7 @@ public record StorageOptions(
         long reserveBytes,
         long scrubBytesPerSecond,
         long keyMemoryBytes,
-        int diskNodeCount,
-        LongConsumer syncNanosListener) {
+        int diskNodeCount) {
     private static final int MAX_FILE_BYTES = 1 << 30;
 
     public StorageOptions {
@@ -40,30 +37,6 @@ public record StorageOptions(
         Limits.checkRange("reserveBytes", reserveBytes, 0, Long.MAX_VALUE);
         Limits.checkRange("scrubBytesPerSecond", scrubBytesPerSecond, 0, Long.MAX_VALUE);
         Limits.checkRange("diskNodeCount", diskNodeCount, 1, Integer.MAX_VALUE);
-    }
-
-    /** Returns the options of a node that has the disk to itself. */
-    public StorageOptions(
-            int walFileBytes,
-            long walRetainedBytes,
-            int segmentBytes,
-            int blockBytes,
-            int ioBytes,
-            long reserveBytes,
-            long scrubBytesPerSecond,
-            long keyMemoryBytes,
-            LongConsumer syncNanosListener) {
-        this(
-                walFileBytes,
-                walRetainedBytes,
-                segmentBytes,
-                blockBytes,
-                ioBytes,
-                reserveBytes,
-                scrubBytesPerSecond,
-                keyMemoryBytes,
-                1,
-                syncNanosListener);
     }
 
     /** Returns the defaults for a node that may use {@code heapBytes}. */
@@ -78,22 +51,18 @@ public record StorageOptions(
                 16L * walFileBytes,
                 walFileBytes / 16,
                 Math.max(8 << 20, Math.min(heapBytes / 8, 384 << 20)),
-                nanos -> {});
-    }
-
-    public StorageOptions withSyncNanosListener(LongConsumer listener) {
-        return copy(keyMemoryBytes, diskNodeCount, listener);
+                1);
     }
 
     public StorageOptions withKeyMemoryBytes(long memoryBytes) {
-        return copy(memoryBytes, diskNodeCount, syncNanosListener);
+        return copy(memoryBytes, diskNodeCount);
     }
 
     public StorageOptions withDiskNodeCount(int nodeCount) {
-        return copy(keyMemoryBytes, nodeCount, syncNanosListener);
+        return copy(keyMemoryBytes, nodeCount);
     }
 
-    private StorageOptions copy(long memoryBytes, int nodeCount, LongConsumer listener) {
+    private StorageOptions copy(long memoryBytes, int nodeCount) {
         return new StorageOptions(
                 walFileBytes,
                 walRetainedBytes,
@@ -103,8 +72,7 @@ public record StorageOptions(
                 reserveBytes,
                 scrubBytesPerSecond,
                 memoryBytes,
-                nodeCount,
-                listener);
+                nodeCount);
     }
 
     private static void checkPageMultiple(String field, int bytes, int minimumPages) {

@@ -27,7 +27,6 @@ import java.util.TreeMap;
  */
 public final class WalWriter {
     final WalFiles files;
-    private final StorageOptions options;
     private final TimeSource time;
     private final CommitLoad load;
     private final FrameFormat format;
@@ -57,7 +56,6 @@ public final class WalWriter {
         this.files = files;
         this.format = format;
         this.generation = generation;
-        this.options = options;
         this.time = time;
         this.load = load;
         frame = files.allocateBuffer(
@@ -170,7 +168,6 @@ public final class WalWriter {
         head.file().write(frame, headPosition);
         head.file().sync();
         long durationNanos = time.getMonotonicNanos() - startNanos;
-        options.syncNanosListener().accept(durationNanos);
         load.onFrameSynced(durationNanos, header.payloadBytes());
         advanceHead(header);
         while (liveFiles.firstKey() < records.getOldestSequence()) {

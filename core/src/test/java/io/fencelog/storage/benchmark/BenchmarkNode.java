@@ -34,9 +34,10 @@ final class BenchmarkNode implements AutoCloseable {
                 new LocalDisk(directory),
                 "benchmark",
                 1,
-                StorageOptions.forHeap(Runtime.getRuntime().maxMemory()).withSyncNanosListener(syncNanosListener),
+                StorageOptions.forHeap(Runtime.getRuntime().maxMemory()),
                 new StorageExecutors(completions::add, threads.get(0), threads.get(1), threads.get(2), threads.get(3)),
                 TimeSource.SYSTEM);
+        storage.getScheduler().commits.setSyncListener(syncNanosListener);
     }
 
     /** Flushes, waits for a completion at most until {@code deadlineNanos} or the next tick, and runs what is due. */

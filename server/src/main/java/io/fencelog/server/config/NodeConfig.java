@@ -65,6 +65,11 @@ public record NodeConfig(
         return dataDirectory.resolveSibling("disk-delay-millis");
     }
 
+    /** Like {@link #getDiskDelayFile}, for a limit of the written bytes per second. */
+    public Path getDiskBandwidthFile() {
+        return dataDirectory.resolveSibling("disk-bytes-per-second");
+    }
+
     public NodeInfo toNodeInfo() {
         return new NodeInfo(
                 id,

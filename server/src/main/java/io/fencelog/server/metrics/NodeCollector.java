@@ -10,6 +10,7 @@ import io.fencelog.replica.ReplicaStatus;
 import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.server.service.NodeService;
 import io.fencelog.server.service.ServerStatus;
+import io.fencelog.storage.file.DiskMeter;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
@@ -124,7 +125,25 @@ final class NodeCollector implements MultiCollector {
                 .createSnapshot(PREFIX + "commit_duration_seconds", "Time from proposing a log entry to applying it."));
         snapshots.add(metrics.getSyncLatency()
                 .createSnapshot(PREFIX + "fsync_duration_seconds", "Time of one durable write-ahead log write."));
+        DiskMeter disk = metrics.getDiskMeter();
+        if (disk != null) {
+            snapshots.add(createDiskCounter("disk_written_bytes", "Bytes sent to the disk.", disk::getWrittenBytes));
+            snapshots.add(createDiskCounter("disk_syncs", "Number of fsyncs.", disk::getSyncCount));
+        }
         return new MetricSnapshots(snapshots);
+    }
+
+    private static CounterSnapshot createDiskCounter(
+            String name, String help, ToLongFunction<DiskMeter.Target> getter) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        for (DiskMeter.Target target : DiskMeter.Target.values()) {
+            counter.dataPoint(CounterDataPointSnapshot.builder()
+                    .value((double) getter.applyAsLong(target))
+                    .labels(Labels.of("target", target.name().toLowerCase(Locale.ROOT)))
+                    .build());
+        }
+        return counter.build();
     }
 
     private List<GaugeSnapshot> createNodeGauges(ServerStatus status) {

@@ -1,5 +1,9 @@
 package io.fencelog.server.metrics;
 
+import org.jspecify.annotations.Nullable;
+
+import io.fencelog.storage.file.DiskMeter;
+
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.replica.core.StageTimer;
@@ -16,6 +20,7 @@ public final class NodeMetrics implements ReplicaMetrics {
     private final LatencyHistogram commitLatency = new LatencyHistogram();
     private final LatencyHistogram syncLatency = new LatencyHistogram();
     private final TimeBreakdownCollector timeBreakdown = new TimeBreakdownCollector();
+    private volatile @Nullable DiskMeter diskMeter;
 
     @Override
     public void count(Event event, long amount) {
@@ -39,6 +44,16 @@ public final class NodeMetrics implements ReplicaMetrics {
     /** Records the duration of one durable write to the write-ahead log. */
     public void recordSyncLatency(long nanos) {
         syncLatency.record(nanos);
+    }
+
+    public void setDiskMeter(DiskMeter meter) {
+        diskMeter = meter;
+    }
+
+    /** Returns null until the data directory is open. */
+    @Nullable
+    DiskMeter getDiskMeter() {
+        return diskMeter;
     }
 
     /** Returns a copy of the counters. */
