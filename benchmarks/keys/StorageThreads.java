@@ -1,3 +1,4 @@
+import io.fencelog.storage.file.PausableExecutor;
 import io.fencelog.storage.file.StorageExecutors;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Executor;
@@ -22,6 +23,7 @@ final class StorageThreads {
                 createExecutor("wal"),
                 createExecutor("segment-writer"),
                 createExecutor("snapshot-writer"),
+                PausableExecutor.withoutPauses(createExecutor("state-writer")),
                 createExecutor("reader"),
                 Stream.generate(() -> createExecutor("key-reader"))
                         .limit(keyReaderCount)

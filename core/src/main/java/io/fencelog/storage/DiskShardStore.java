@@ -1,5 +1,7 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.SnapshotPacer;
+
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Generation;
@@ -77,6 +79,7 @@ final class DiskShardStore implements ShardStore {
     /** The history that {@link #recover} found is of this generation or a later one. */
     private long recoveredGeneration;
 
+    private SnapshotPacer.@Nullable Job snapshotJob;
     private long hardStateWriteId;
     private @Nullable PrefixImporter prefixImporter;
     private OptionalLong resetGeneration = OptionalLong.empty();
@@ -373,14 +376,12 @@ final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, Runnable callback) {
+    public void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, boolean isUrgent, Runnable callback) {
         prepareWrite();
         Runnable completion = skipIfDeleted(callback);
         long keyCount = keys.startFlush();
-        snapshotWriter.writeSnapshot(
-                base,
-                endOffset,
-                state,
+        snapshotJob = context.snapshotPacer.startJob(latestSnapshot == null ? 0 : latestSnapshot.getInfo().fileBytes(), isUrgent || needsSnapshot());
+        snapshotWriter.writeSnapshot(base, endOffset, state, snapshotJob,
                 written -> written.ifPresentOrElse(
                         file -> keys.awaitFlush(keyCount, isFlushed -> {
                             if (isFlushed) {
@@ -391,6 +392,13 @@ final class DiskShardStore implements ShardStore {
                         }),
                         completion));
     }
+
+    @Override
+    public void expediteSnapshot() {
+ if (snapshotJob != null) {
+ snapshotJob.markUrgent();
+}
+}
 
     /** Entries below a snapshot are never applied again, so their results must be durable before the snapshot is. */
     private void publishSnapshot(SnapshotFile file, long keyCount, Runnable callback) {

@@ -355,6 +355,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
     }
 
     @Override
+    public long getStallMillis() {
+        return Math.max(wal.getStallMillis(), context.writeBarrier.getBlockedMillis());
+    }
+
+    @Override
     public DiskScheduler getScheduler() {
         return context.scheduler;
     }
@@ -413,6 +418,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         pool.tick(nowMillis, space.isSpaceLow(), isQuotaExhausted);
         compactor.tick(nowMillis, space.selectPolicy());
         context.scheduler.tick();
+        context.snapshotPacer.updateRate();
         flush();
     }
 
@@ -429,10 +435,12 @@ public final class DiskStorage implements Storage, AutoCloseable {
         if (context.writeBarrier.isBlocking()) {
             wal.dropUnflushedWrites();
         }
+        context.snapshotPacer.stop();
         CompletableFuture<Void> stopped = CompletableFuture.allOf(
                 unrecordedScan == null ? wal.stop() : context.walWriter.stop(() -> {}),
                 context.segmentWriter.stop(() -> {}),
                 context.snapshotWriter.stop(() -> {}),
+                context.stateWriter.stop(() -> {}),
                 context.reader.stop(() -> {}),
                 CompletableFuture.allOf(context.keyReaders.stream()
                         .map(reader -> reader.stop(() -> {}))

@@ -110,8 +110,16 @@ public interface ShardStore extends RaftStore {
     /** Returns whether free space is low, and only a newer snapshot would allow the deletion of trimmed records. */
     boolean needsSnapshot();
 
-    /** Writes a snapshot of applied state. {@link #getSnapshot} is unchanged in {@code callback} if space ran out. */
-    void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, Runnable callback);
+    /** Writes a snapshot of applied state at full speed. {@link #getSnapshot} is unchanged in {@code callback} if space ran out. */
+    default void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, Runnable callback) {
+        saveSnapshot(base, endOffset, state, true, callback);
+    }
+
+    /** Unless {@code isUrgent} or {@link #needsSnapshot}, the writes are paced, and yield to commits. */
+    void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, boolean isUrgent, Runnable callback);
+
+    /** Makes the snapshot that is being written urgent. */
+    void expediteSnapshot();
 
     /** Keeps the file of {@link #getSnapshot}, which must exist, readable until the pin is closed. */
     SnapshotPin pinSnapshot();

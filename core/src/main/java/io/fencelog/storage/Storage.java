@@ -56,6 +56,9 @@ public interface Storage {
     /** Returns the age of the oldest write that is not durable, or 0. */
     long getLagMillis();
 
+    /** Returns for how long writes have waited without any of them becoming durable, or 0. A slow disk has a lag, but no stall. */
+    long getStallMillis();
+
     /** Returns the scheduler that all background work on this disk shares. */
     DiskScheduler getScheduler();
 

@@ -1,5 +1,7 @@
 package io.fencelog.storage;
 
+import io.fencelog.storage.file.PausableExecutor;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.internal.MachineFailures;
@@ -333,7 +335,8 @@ final class StorageFixture implements TimeSource {
                         addQueue(),
                         addQueue(),
                         addQueue(),
-                        addQueue(),
+                        PausableExecutor.withoutPauses(addQueue()),
+ addQueue(),
                         Stream.generate(this::addQueue).limit(keyReaderCount).toList());
     }
 

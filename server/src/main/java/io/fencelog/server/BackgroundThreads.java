@@ -1,5 +1,11 @@
 package io.fencelog.server;
 
+import java.util.concurrent.locks.LockSupport;
+
+import java.util.function.LongSupplier;
+
+import io.fencelog.storage.file.PausableExecutor;
+
 import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +84,7 @@ final class BackgroundThreads implements AutoCloseable {
                 createSerialExecutor("wal"),
                 createSerialExecutor("segment-writer"),
                 createSerialExecutor("snapshot-writer"),
+ new PausableExecutor(createSerialExecutor("state-writer"), BackgroundThreads::sleepWhilePositive),
                 new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted),
                 Stream.generate(() -> createSerialExecutor("key-reader"))
                         .limit(KEY_READER_COUNT)
@@ -118,6 +125,12 @@ final class BackgroundThreads implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void sleepWhilePositive(LongSupplier remainingNanos) {
+        for (long nanos = remainingNanos.getAsLong(); nanos > 0; nanos = remainingNanos.getAsLong()) {
+            LockSupport.parkNanos(nanos);
         }
     }
 

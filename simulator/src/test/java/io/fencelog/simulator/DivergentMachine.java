@@ -23,6 +23,7 @@ final class DivergentMachine implements InvocationHandler {
     private final Runnable applyListener;
     private Release release = Release.CURRENT;
     private long hashError;
+    private int snapshotPaddingBytes;
     private boolean invertsTransfers;
     private boolean corrupted;
     private boolean failsRecovery;
@@ -64,6 +65,11 @@ final class DivergentMachine implements InvocationHandler {
     /** Makes {@link StateMachine#recoverMessages} find no messages. */
     static void omitRecoveredMessages(Replica replica) {
         of(replica).omitsRecoveredMessages = true;
+    }
+
+    /** Appends {@code paddingBytes} zeros to each later snapshot of {@code replica}, as if its state were that large. */
+    static void padSnapshots(Replica replica, int paddingBytes) {
+        of(replica).snapshotPaddingBytes = paddingBytes;
     }
 
     static void observeQueryResults(Replica replica, Consumer<byte[]> listener) {
@@ -114,6 +120,9 @@ final class DivergentMachine implements InvocationHandler {
             Object result = method.invoke(delegate, arguments);
             if (method.getName().equals("query")) {
                 queryResultListener.accept((byte[]) result);
+            }
+            if (snapshotPaddingBytes > 0 && result instanceof StateMachine.Snapshot snapshot) {
+                return StateMachine.Snapshot.concat(snapshot, output -> output.write(new byte[snapshotPaddingBytes]));
             }
             return method.getName().equals("getStateHash") ? (Object) ((Long) result + hashError) : result;
         } catch (InvocationTargetException exception) {

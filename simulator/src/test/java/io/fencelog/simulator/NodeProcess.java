@@ -1,5 +1,9 @@
 package io.fencelog.simulator;
 
+import io.fencelog.storage.disk.ObservedDisk;
+
+import io.fencelog.storage.file.PausableExecutor;
+
 import io.fencelog.backup.NodeArchive;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
@@ -55,6 +59,9 @@ final class NodeProcess {
 
     /** Set while the process loads its replicas. */
     private @Nullable StartupMonitor startupMonitor;
+
+    /** Set while a storage task runs. */
+    private @Nullable SimulatedDiskTask diskTask;
 
     private int pauseCount;
     private int diskHangCount;
@@ -311,17 +318,18 @@ final class NodeProcess {
 
     private Storage openStorage() {
         StorageExecutors executors = new StorageExecutors(
-                eventLoop,
+                this::postStorageCompletion,
                 createDiskThread(),
                 createDiskThread(),
                 createDiskThread(),
+                new PausableExecutor(createDiskThread(), remainingNanos -> diskTask.addPause(remainingNanos)),
                 createDiskThread(),
                 List.of(
                         createDiskThread(() -> keyReaderHangCount == 0),
                         createDiskThread(() -> keyReaderHangCount == 0)));
         try {
             return DiskStorage.open(
-                    machine.disk.getFiles(),
+                    new ObservedDisk(machine.disk.getFiles(), name -> (bytes, isSync) -> onDeviceWrite(bytes)),
                     SimulatedCluster.CLUSTER_ID,
                     machine.id,
                     context.profile().storageOptions(),
@@ -330,6 +338,29 @@ final class NodeProcess {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void postStorageCompletion(Runnable completion) {
+        if (diskTask == null) {
+            eventLoop.execute(completion);
+        } else {
+            diskTask.addCompletion(() -> eventLoop.execute(completion));
+        }
+    }
+
+    private void onDeviceWrite(long bytes) {
+        if (diskTask != null && bytes > 0) {
+            diskTask.addTransfer(bytes);
+        }
+    }
+
+    private void runDiskTask(Runnable task, Runnable callback) {
+        SimulatedDiskTask waits = new SimulatedDiskTask(context.events(), machine);
+        diskTask = waits;
+        machine.runTask(task);
+        diskTask = null;
+        machine.clock.setBlockedMicros(0);
+        waits.replaySteps(this::isAlive, callback);
     }
 
     /** An occasional outlier lets the other threads overtake this one by many tasks. */
@@ -349,7 +380,7 @@ final class NodeProcess {
                 context.events(),
                 this::drawDiskDelayMicros,
                 () -> isScheduled() && diskHangCount == 0 && isRunnable.getAsBoolean(),
-                tasks -> machine.runTask(tasks.remove()));
+                (tasks, callback) -> runDiskTask(tasks.remove(), callback));
         threads.add(thread);
         return thread;
     }

@@ -14,6 +14,7 @@ final class SimulatedClock implements TimeSource {
     private boolean shifted;
     private long busyUntilMicros;
     private long chargedMicros;
+    private long blockedMicros;
 
     SimulatedClock(EventQueue events) {
         this.events = events;
@@ -34,6 +35,11 @@ final class SimulatedClock implements TimeSource {
         return Math.max(0, busyUntilMicros - events.getNowMicros());
     }
 
+    /** Advances the monotonic clock by the time for which the current storage task has waited, until that is set to 0. */
+    void setBlockedMicros(long micros) {
+ blockedMicros = micros;
+}
+
     void shiftWallClock(long millis) {
         wallOffsetMillis += millis;
         shifted = true;
@@ -50,7 +56,7 @@ final class SimulatedClock implements TimeSource {
 
     @Override
     public long getMonotonicNanos() {
-        return (events.getNowMicros() + getBusyMicros() + monotonicOffsetMicros) * 1000;
+        return (events.getNowMicros() + getBusyMicros() + blockedMicros + monotonicOffsetMicros) * 1000;
     }
 
     @Override

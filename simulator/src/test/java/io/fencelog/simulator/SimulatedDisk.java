@@ -18,6 +18,8 @@ final class SimulatedDisk {
     private String lastWalName = "";
 
     private long extraDelayMicros;
+    private long bytesPerSecond = Long.MAX_VALUE;
+    private long queueEndMicros;
     private int operationsBeforeCrash = DISARMED;
     private Predicate<String> crashNameFilter = name -> true;
     private boolean syncFailureArmed;
@@ -70,6 +72,21 @@ final class SimulatedDisk {
     ActiveFault addDelay(long delayMillis) {
         extraDelayMicros += delayMillis * EventQueue.MICROS_PER_MILLI;
         return () -> extraDelayMicros -= delayMillis * EventQueue.MICROS_PER_MILLI;
+    }
+
+    /** Passes the writes of all threads through one queue of that speed. */
+    ActiveFault limitBandwidth(long limitBytesPerSecond) {
+        bytesPerSecond = limitBytesPerSecond;
+        return () -> {
+            bytesPerSecond = Long.MAX_VALUE;
+            queueEndMicros = 0;
+        };
+    }
+
+    /** Returns the microseconds until {@code bytes} are on the device. */
+    long queueTransfer(long nowMicros, long bytes) {
+        queueEndMicros = Math.max(queueEndMicros, nowMicros) + 1_000_000 * bytes / bytesPerSecond;
+        return queueEndMicros - nowMicros;
     }
 
     ActiveFault limitFreeBytes(long freeBytes) {

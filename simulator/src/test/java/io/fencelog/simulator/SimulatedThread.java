@@ -1,5 +1,7 @@
 package io.fencelog.simulator;
 
+import java.util.function.BiConsumer;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -12,7 +14,7 @@ final class SimulatedThread implements Executor {
     private final EventQueue events;
     private final LongSupplier delayMicros;
     private final BooleanSupplier runnable;
-    private final Consumer<Queue<Runnable>> runner;
+    private final BiConsumer<Queue<Runnable>, Runnable> runner;
     private final Queue<Runnable> tasks = new ArrayDeque<>();
     private boolean scheduled;
     private long submittedCount;
@@ -20,6 +22,14 @@ final class SimulatedThread implements Executor {
     /** {@code runner} removes and runs at least one task. It is not called while {@code runnable} is false. */
     SimulatedThread(
             EventQueue events, LongSupplier delayMicros, BooleanSupplier runnable, Consumer<Queue<Runnable>> runner) {
+        this(events, delayMicros, runnable, (tasks, callback) -> {
+            runner.accept(tasks);
+            callback.run();
+        });
+    }
+
+    /** The thread stays busy until {@code runner} has run its second argument. */
+    SimulatedThread(EventQueue events, LongSupplier delayMicros, BooleanSupplier runnable, BiConsumer<Queue<Runnable>, Runnable> runner) {
         this.events = events;
         this.delayMicros = delayMicros;
         this.runnable = runnable;
@@ -53,8 +63,13 @@ final class SimulatedThread implements Executor {
 
     private void runTasks() {
         if (runnable.getAsBoolean()) {
-            runner.accept(tasks);
+            runner.accept(tasks, this::finishTasks);
+        } else {
+            finishTasks();
         }
+    }
+
+    private void finishTasks() {
         scheduled = false;
         scheduleTasks();
     }

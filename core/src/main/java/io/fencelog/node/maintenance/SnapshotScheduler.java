@@ -103,7 +103,7 @@ public final class SnapshotScheduler {
         }
         long fileBytes = replica.getSnapshots().getLatest().fileBytes();
         nextMillis = Math.max(nextMillis, clock.getNowMillis() + fileBytes / MAX_BYTES_PER_MILLI);
-        replica.saveSnapshot();
+        replica.saveSnapshot(/* isUrgent= */ false);
     }
 
     private long computeIntervalBytes(List<Replica> allReplicas) {

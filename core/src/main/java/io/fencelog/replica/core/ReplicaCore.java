@@ -224,10 +224,15 @@ public abstract class ReplicaCore {
         return snapshots;
     }
 
-    /** Starts to write a snapshot of the applied state, unless one is being written. */
+    /** Starts a snapshot that something waits for. */
     public final void saveSnapshot() {
+        saveSnapshot(/* isUrgent= */ true);
+    }
+
+    /** Starts to write a snapshot of the applied state, unless one is being written. If {@code isUrgent}, neither is paced. */
+    public final void saveSnapshot(boolean isUrgent) {
         if (haltReason == null) {
-            snapshots.save();
+            snapshots.save(isUrgent);
         }
     }
 

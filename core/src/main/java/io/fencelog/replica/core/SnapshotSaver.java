@@ -98,8 +98,11 @@ public final class SnapshotSaver {
         return applier.getAppliedBytes();
     }
 
-    /** Starts to write a snapshot, unless one is being written. */
-    void save() {
+    /** Starts to write a snapshot, unless one is being written. If {@code isUrgent}, either is written without pauses. */
+    void save(boolean isUrgent) {
+        if (isSaving() && isUrgent) {
+            store.expediteSnapshot();
+        }
         AppliedState applied = applier.getApplied();
         if (isSaving() || applied.getIndex() == 0 || applier.getFailure() != null) {
             return;
@@ -114,14 +117,14 @@ public final class SnapshotSaver {
         }
         savingIndex = applied.getIndex();
         attemptEndOffset = applied.state.getEndOffset();
-        store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, () -> finish(attempt));
+        store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, isUrgent, () -> finish(attempt));
     }
 
     /** Returns whether the latest snapshot covers {@code index}, and otherwise starts one. */
     public boolean prepareSnapshot(long index) {
         boolean isCovered = getLatest().index() >= index;
         if (!isCovered && context.getNowMillis() >= retryMillis) {
-            save();
+            save(true);
         }
         return isCovered;
     }

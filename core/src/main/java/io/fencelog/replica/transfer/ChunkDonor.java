@@ -234,7 +234,9 @@ public final class ChunkDonor {
         SnapshotInfo latest = store.getSnapshot();
         if (latest == null || latest.index() < read.minSnapshotIndex) {
             // A snapshot that failed for lack of space is attempted again only by the next request.
-            if (!read.isSnapshotRequested && !replica.getSnapshots().isSaving()) {
+            if (replica.getSnapshots().isSaving()) {
+                store.expediteSnapshot();
+            } else if (!read.isSnapshotRequested) {
                 read.isSnapshotRequested = true;
                 replica.saveSnapshot();
             }

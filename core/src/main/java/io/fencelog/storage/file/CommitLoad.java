@@ -31,6 +31,7 @@ public final class CommitLoad {
     private static final int AVERAGED_FRAMES = 256;
 
     final ByteRate rate;
+    final CongestionDetector congestion;
     private final TimeSource time;
     private final double busyBytesPerSecond;
     private volatile Reduction reduction;
@@ -43,6 +44,7 @@ public final class CommitLoad {
         this.time = time;
         busyBytesPerSecond = (double) BUSY_WRITES_PER_SECOND * ioBytes;
         rate = new ByteRate(time);
+        congestion = new CongestionDetector(time);
         reduction = new Reduction(1, time.getMonotonicNanos());
     }
 
@@ -55,6 +57,7 @@ public final class CommitLoad {
         syncListener.accept(durationNanos);
         rate.addBytes(frameBytes);
         long latencyNanos = Math.max(0, durationNanos - (long) TRANSFER_NANOS_PER_BYTE * frameBytes);
+        congestion.addSample(latencyNanos);
         if (latencyNanos > TOLERANCE_NANOS + SLOW_TO_USUAL_RATIO * usualNanos) {
             long nowNanos = time.getMonotonicNanos();
             if (nowNanos - reduction.nanos >= REDUCTION_INTERVAL_NANOS) {

@@ -20,6 +20,9 @@ public final class DiskScheduler {
     /** A backup follows the log, and deletion follows all writes. Neither would end below this multiple of that rate. */
     private static final int MIN_RATE_TO_FOLLOWED_RATIO = 2;
 
+    /** A cold node with few processors writes up to three bytes of snapshots for each byte of log. */
+    private static final int MIN_SNAPSHOT_TO_LOG_RATIO = 4;
+
     /** A kind may make up for this much unused time, because a tick may be as late. */
     private static final long BURST_NANOS = 10_000_000;
 
@@ -70,7 +73,7 @@ public final class DiskScheduler {
         if (bytesPerSecond != transferBytesPerSecond) {
             transferBytesPerSecond = bytesPerSecond;
             for (DiskWork kind : KINDS) {
-                if (kind.isTransfer) {
+                if (kind.limit == DiskWork.Limit.TRANSFER) {
                     getQueue(kind).dueNanos = time.getMonotonicNanos();
                 }
             }
@@ -79,6 +82,17 @@ public final class DiskScheduler {
 
     public long getTransferLimit() {
         return transferBytesPerSecond;
+    }
+
+    /** Returns the part of their rates that snapshots, merges and other deferrable work have now; 1 unless the disk is congested. Thread-safe. */
+    public double getCongestionFactor() {
+        return commits.congestion.getFactor();
+    }
+
+    /** Returns the rate of work that spaces its writes by itself, and counts that work as active until the next tick. */
+    double claimRate(DiskWork kind) {
+        getQueue(kind).dueNanos = time.getMonotonicNanos();
+        return computeBytesPerSecond(kind);
     }
 
     /** Counts a write to any file. Thread-safe. */
@@ -141,10 +155,14 @@ public final class DiskScheduler {
 
     private double computeBytesPerSecond(DiskWork kind) {
         ByteRate followedRate = kind == DiskWork.DELETION ? writeRate : commits.rate;
-        double bytesPerSecond = Math.max(
-                computeShare(kind) * diskBytesPerSecond, MIN_RATE_TO_FOLLOWED_RATIO * followedRate.getBytesPerSecond());
+        int minRatio = kind == DiskWork.SNAPSHOT ? MIN_SNAPSHOT_TO_LOG_RATIO : MIN_RATE_TO_FOLLOWED_RATIO;
+        double bytesPerSecond = Math.max(computeShare(kind) * diskBytesPerSecond, minRatio * followedRate.getBytesPerSecond());
         double limitShare = kind.isFetch() ? (double) kind.weight / sumActiveWeights(kind, true) : 1;
-        return kind.isTransfer ? Math.min(bytesPerSecond, limitShare * transferBytesPerSecond) : bytesPerSecond;
+        return switch (kind.limit) {
+            case NONE -> bytesPerSecond;
+            case TRANSFER -> Math.min(bytesPerSecond, limitShare * transferBytesPerSecond);
+            case CONGESTION -> bytesPerSecond * getCongestionFactor();
+        };
     }
 
     private void postponeWork(DiskWork kind, double costNanos) {

@@ -22,6 +22,7 @@ public final class StorageContext {
     public final TaskRunner walWriter;
     public final TaskRunner segmentWriter;
     public final TaskRunner snapshotWriter;
+    public final TaskRunner stateWriter;
     public final TaskRunner reader;
     public final List<TaskRunner> keyReaders;
     public final FileDeleter deleter;
@@ -30,10 +31,14 @@ public final class StorageContext {
     public final FileIds fileIds;
     public final OpenFiles openFiles;
     public final DiskScheduler scheduler;
+    public final SnapshotPacer snapshotPacer;
     public final DiskMeter meter;
 
     /** Holds {@code ioBytes}. Snapshot writer only. */
     public final ByteBuffer snapshotBuffer;
+
+    /** Holds {@code ioBytes}. State writer only. */
+    public final ByteBuffer stateBuffer;
 
     /** Reader only. */
     public final FileSource uncachedFiles;
@@ -54,12 +59,15 @@ public final class StorageContext {
         walWriter = new TaskRunner(executors.wal(), executors.eventLoop());
         segmentWriter = new TaskRunner(executors.segmentWriter(), executors.eventLoop());
         snapshotWriter = new TaskRunner(executors.snapshotWriter(), executors.eventLoop());
+        stateWriter = new TaskRunner(executors.stateWriter().executor(), executors.eventLoop());
+        snapshotPacer = new SnapshotPacer(time, executors.stateWriter().sleeper(), () -> scheduler.claimRate(DiskWork.SNAPSHOT));
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
         keyReaders = executors.keyReaders().stream()
                 .map(executor -> new TaskRunner(executor, executors.eventLoop()))
                 .toList();
         deleter = new FileDeleter(disk, reader, segmentWriter, scheduler, options.ioBytes());
         snapshotBuffer = disk.allocateBuffer(options.ioBytes());
+        stateBuffer = disk.allocateBuffer(options.ioBytes());
         uncachedFiles = new UncachedFiles(disk, options.ioBytes());
         openFiles = new OpenFiles(disk);
         preservedFiles = new PreservedFiles(disk);

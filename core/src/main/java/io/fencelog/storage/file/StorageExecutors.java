@@ -10,7 +10,8 @@ import java.util.concurrent.Executor;
  * @param eventLoop the node's event loop, which receives completions
  * @param wal writes and fsyncs the write-ahead log; on the critical path of every commit
  * @param segmentWriter appends to segments and deletes files
- * @param snapshotWriter writes, receives and loads snapshots; its tasks may take seconds
+ * @param snapshotWriter writes key files, and receives and loads the snapshots of peers
+ * @param stateWriter writes the snapshots of this node; a task may pause, and take seconds
  * @param reader reads segments and snapshots, and allocates write-ahead log files
  * @param keyReaders search the key index, so their number bounds its concurrent reads; on the critical path of a keyed request that memory cannot answer
  */
@@ -19,11 +20,12 @@ public record StorageExecutors(
         Executor wal,
         Executor segmentWriter,
         Executor snapshotWriter,
+        PausableExecutor stateWriter,
         Executor reader,
         List<Executor> keyReaders) {
-    /** Searches the key index on {@code reader}. */
+    /** Searches the key index on {@code reader}, and writes snapshots on {@code snapshotWriter} without pauses. */
     public StorageExecutors(
             Executor eventLoop, Executor wal, Executor segmentWriter, Executor snapshotWriter, Executor reader) {
-        this(eventLoop, wal, segmentWriter, snapshotWriter, reader, List.of(reader));
+        this(eventLoop, wal, segmentWriter, snapshotWriter, PausableExecutor.withoutPauses(snapshotWriter), reader, List.of(reader));
     }
 }

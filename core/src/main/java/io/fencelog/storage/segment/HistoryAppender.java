@@ -83,7 +83,7 @@ public final class HistoryAppender {
                 || nowMillis >= syncDeadlineMillis) {
             sync(isSynced -> {});
         } else if (!catalog.closedBlocks.isEmpty()) {
-            writeClosedBlocks(() -> true, result -> {});
+            writeClosedBlocks(() -> { tasks.writer.writeBackBlocks(); return true; }, result -> {});
         }
     }
 

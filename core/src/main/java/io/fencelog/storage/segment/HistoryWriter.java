@@ -93,6 +93,14 @@ final class HistoryWriter {
         }
     }
 
+    /** See {@link SegmentWriter#writeBackBlocks}. */
+    void writeBackBlocks() throws IOException {
+        SegmentWriter writer = writers.get(Source.APPLIED);
+        if (writer != null) {
+            writer.writeBackBlocks(context.options.ioBytes());
+        }
+    }
+
     /** Keeps later entries out of the stored segments. */
     void sealSegments() throws IOException {
         sealSegment(Source.APPLIED);

@@ -22,8 +22,11 @@ import java.util.Deque;
  * Start-up restores the indexes by following the footers, without reading any entry.
  */
 final class SegmentWriter {
-    /** Bounds the burst of one fsync, in units of {@code ioBytes}. */
+    /** Bounds the entries that only the WAL holds, in units of {@code ioBytes}. */
     static final int MAX_UNSYNCED_WRITES = 16;
+
+    /** Bounds the burst of one fsync while the segment writer keeps up, in the same unit. */
+    private static final int WRITE_BACK_WRITES = 2;
 
     private static final int EXTENDED_LINK_BYTES = 4 * Long.BYTES;
 
@@ -37,6 +40,7 @@ final class SegmentWriter {
     private WalUsage walUsage = WalUsage.NONE;
     private long position;
     private long syncedLength;
+    private long writtenBackLength;
     private int syncedBlockCount;
     private int footerCount;
 
@@ -112,6 +116,14 @@ final class SegmentWriter {
                 (int) (endPosition - position),
                 sequences.rows().getRowCount());
         position = endPosition;
+    }
+
+    /** Sends the appended blocks to the device once they fill a few writes. Without a footer, they do not count as durable. */
+    void writeBackBlocks(int ioBytes) throws IOException {
+        if (position - Math.max(syncedLength, writtenBackLength) >= (long) WRITE_BACK_WRITES * ioBytes) {
+            file.sync();
+            writtenBackLength = position;
+        }
     }
 
     SyncPoint.FilePrefix sync() throws IOException {

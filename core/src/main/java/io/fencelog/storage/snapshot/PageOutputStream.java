@@ -1,5 +1,7 @@
 package io.fencelog.storage.snapshot;
 
+import io.fencelog.storage.file.SnapshotPacer;
+
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import java.io.IOException;
@@ -12,12 +14,20 @@ import org.jspecify.annotations.Nullable;
 final class PageOutputStream extends OutputStream {
     private final DiskFile file;
     private final ByteBuffer pages;
+    private final Pacer pacer;
     private long filePosition;
     private int pageStart;
     private int previousChecksum;
     private @Nullable IOException failure;
 
-    PageOutputStream(DiskFile file, ByteBuffer pages) {
+    /** Blocks until a write may start. */
+    @FunctionalInterface
+    interface Pacer {
+ void awaitTurn(long position, int length);
+}
+
+    PageOutputStream(DiskFile file, ByteBuffer pages, Pacer pacer) {
+ this.pacer = pacer;
         this.file = file;
         this.pages = pages.clear();
     }
@@ -77,6 +87,7 @@ final class PageOutputStream extends OutputStream {
         if (failure != null) {
             throw new IOException("an earlier write of the snapshot failed", failure);
         }
+        pacer.awaitTurn(filePosition, finished.limit());
         try {
             file.write(finished, filePosition);
         } catch (IOException e) {

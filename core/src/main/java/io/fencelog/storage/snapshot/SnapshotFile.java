@@ -1,5 +1,7 @@
 package io.fencelog.storage.snapshot;
 
+import io.fencelog.storage.file.SnapshotPacer;
+
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.Membership;
@@ -31,7 +33,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
 
     /** Writes the file and makes it durable. Returns nothing if {@code state} fails by itself. Blocks. */
     static Optional<SnapshotFile> write(
-            StorageContext context, FileName name, LogBase base, long endOffset, StateMachine.Snapshot state)
+            StorageContext context, FileName name, LogBase base, long endOffset, StateMachine.Snapshot state, SnapshotPacer.Job job)
             throws IOException {
         byte[] membership = base.membership().encode();
         byte[] prefix = new byte[FIXED_BYTES + membership.length];
@@ -41,7 +43,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
         fields.putInt(membership.length).put(membership);
         // Direct writes reach the disk one at a time; the page cache would release the whole file at the fsync.
         try (DiskFile file = context.disk.open(name.toString(), Disk.Mode.WRITE_DIRECT)) {
-            PageOutputStream output = new PageOutputStream(file, context.snapshotBuffer);
+            PageOutputStream output = new PageOutputStream(file, context.stateBuffer, job::awaitTurn);
             output.write(prefix);
             try {
                 state.writeTo(output);

@@ -1,5 +1,7 @@
 package io.fencelog.storage.snapshot;
 
+import io.fencelog.storage.file.SnapshotPacer;
+
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.raft.InvariantViolationError;
@@ -39,21 +41,28 @@ public final class SnapshotWriter {
         this.replica = replica;
     }
 
-    /** {@code callback} receives a durable file, or nothing if space ran out or {@code state} failed. */
+    /**
+     * {@code callback} receives a durable file, or nothing if space ran out or {@code state} failed.
+     *
+     * @param job paces the writes, and is finished before {@code callback} runs
+     */
     public void writeSnapshot(
-            LogBase base, long endOffset, StateMachine.Snapshot state, Consumer<Optional<SnapshotFile>> callback) {
+            LogBase base, long endOffset, StateMachine.Snapshot state, SnapshotPacer.Job job, Consumer<Optional<SnapshotFile>> callback) {
         FileName name = allocateName();
-        context.snapshotWriter.submit(
-                () -> {
-                    Optional<SnapshotFile> file = TaskRunner.runUnlessFull(
-                                    () -> SnapshotFile.write(context, name, base, endOffset, state))
-                            .flatMap(Function.identity());
-                    if (file.isEmpty()) {
-                        context.disk.delete(name.toString());
-                    }
-                    return file;
-                },
-                callback);
+        TaskRunner.IoSupplier<Optional<SnapshotFile>> task = () -> {
+            Optional<SnapshotFile> file = TaskRunner.runUnlessFull(
+                            () -> SnapshotFile.write(context, name, base, endOffset, state, job))
+                    .flatMap(Function.identity());
+            if (file.isEmpty()) {
+                context.disk.delete(name.toString());
+            }
+            return file;
+        };
+        // The snapshot writer first stores the bound of the file IDs, and sets aside the files of a replaced log.
+        context.snapshotWriter.execute(() -> context.stateWriter.submit(task, file -> {
+            job.finish();
+            callback.accept(file);
+        }));
     }
 
     /** Bytes for which there is no space are dropped; {@link #loadReceived} then rejects the file. */

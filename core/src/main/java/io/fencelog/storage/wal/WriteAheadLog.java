@@ -41,6 +41,7 @@ public final class WriteAheadLog {
     private long lastReplicaWriteId;
     private long markerWriteId;
     private long lastFlushMillis;
+    private long lastFrameMillis = Long.MIN_VALUE;
     private WalProgress progress;
 
     private record SubmittedGroup(long lastWriteId, long bytes, long submitMillis) {}
@@ -139,6 +140,12 @@ public final class WriteAheadLog {
         return oldest == null ? 0 : time.getMonotonicMillis() - oldest.submitMillis;
     }
 
+    /** Returns the part of {@link #getLagMillis} in which no frame became durable. */
+    public long getStallMillis() {
+        SubmittedGroup oldest = submittedGroups.peek();
+        return oldest == null ? 0 : time.getMonotonicMillis() - Math.max(oldest.submitMillis, lastFrameMillis);
+    }
+
     /** Returns whether no file can follow the head until one is released or allocated. */
     public boolean isOutOfFiles() {
         return countAvailableFiles() <= 0;
@@ -225,6 +232,9 @@ public final class WriteAheadLog {
     }
 
     private void onProgress(WalProgress latest) {
+        if (latest.writtenBytes() != progress.writtenBytes()) {
+ lastFrameMillis = time.getMonotonicMillis();
+}
         progress = latest;
         while (!submittedGroups.isEmpty() && submittedGroups.element().lastWriteId <= latest.durableWriteId()) {
             submittedBytes -= submittedGroups.remove().bytes;

@@ -21,7 +21,7 @@ class SnapshotStreamTest {
     void availableIsTheExactRemainder(byte[] content) throws IOException {
         MemoryDisk disk = new MemoryDisk();
         try (DiskFile file = disk.open(NAME.toString(), Disk.Mode.WRITE)) {
-            PageOutputStream output = new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES));
+            PageOutputStream output = new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES), (position, length) -> {});
             output.write(HEADER.encode());
             output.write(content);
             output.finish();
