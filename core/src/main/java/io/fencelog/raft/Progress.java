@@ -170,7 +170,7 @@ final class Progress {
         Peers peers = context.getPeers();
         if ((!messageDue && sentIndex == log.getLastIndex())
                 || peers.isCongested(nodeId)
-                || context.owner().isDiskStalled()) {
+                || context.isDiskStalled()) {
             if (replyRequired) {
                 startAwaiting();
             }

@@ -46,8 +46,8 @@ public interface RaftOwner {
     /** Returns whether the replica holds every retained record. */
     boolean isHistoryComplete();
 
-    /** Returns whether a write has waited for so long that peers should treat this replica as failed. */
-    boolean isDiskStalled();
+    /** Returns for how long writes have waited without any of them becoming durable, or 0. */
+    long getDiskStallMillis();
 
     /** Returns how long to leave an election to preferred replicas. Distinct delays prevent split votes. */
     long getElectionDelayMillis();

@@ -90,11 +90,22 @@ record ShardContext(
     }
 
     /**
+     * Returns whether peers should treat this replica as failed, because its disk completes no write. A replica that the majority needs
+     * waits longer: its silence would only add an election. It gives up in the end, because its own links may hide that majority.
+     */
+    boolean isDiskStalled() {
+        long stallMillis = owner.getDiskStallMillis();
+        return stallMillis > 2L * node.quorumTimeoutMillis()
+                && (stallMillis > 5L * node.quorumTimeoutMillis()
+                        || log.getMembership().isQuorum(voterId -> voterId != getNodeId() && getPeers().isAlive(voterId)));
+    }
+
+    /**
      * Drops {@code message} while the disk is stalled: replies would satisfy the CheckQuorum of a leader that cannot
      * commit, or offer a donor that cannot read.
      */
     void send(int nodeId, RaftMessage message) {
-        if (!owner.isDiskStalled()) {
+        if (!isDiskStalled()) {
             state.sendWhenDurable(nodeId, message);
         }
     }

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 record ReplicaRaftOwner(Replica replica, ReplicaContext context, ShardStore store) implements RaftOwner {
 
     @Override
-    public boolean isDiskStalled() {
-        return context.admission().isDiskStalled();
+    public long getDiskStallMillis() {
+        return context.admission().getDiskStallMillis();
     }
 
     @Override

@@ -260,8 +260,8 @@ final class RaftGroup {
         }
 
         @Override
-        public boolean isDiskStalled() {
-            return false;
+        public long getDiskStallMillis() {
+            return 0;
         }
 
         @Override

@@ -21,7 +21,6 @@ public final class Admission {
     private final DiskCheck diskCheck;
     private final long maxBytes;
     private final long maxBacklogBytes;
-    private final long stallMillis;
     private long uncommittedBytes;
     private long predictedBytes;
     private long heldReplyBytes;
@@ -41,7 +40,6 @@ public final class Admission {
         results = new ResultBudget(storage, tuning);
         maxBytes = tuning.maxUncommittedBytes();
         maxBacklogBytes = tuning.getMaxBacklogBytes();
-        stallMillis = 2L * tuning.quorumTimeoutMillis();
     }
 
     /** Returns the used fraction of the memory for writes that are not yet committed, stored or applied by a majority. The budget of appends shrinks by it. */
@@ -87,8 +85,8 @@ public final class Admission {
         return storage.getBacklogBytes() > 6 * maxBytes;
     }
 
-    public boolean isDiskStalled() {
-        return storage.getLagMillis() > stallMillis;
+    public long getDiskStallMillis() {
+        return storage.getStallMillis();
     }
 
     /** Returns whether the leaders that have {@code UnconfirmedReplies} must pause. */
