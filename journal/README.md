@@ -64,6 +64,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Archives: writing each byte once](archives.md)
 - [One storage mode, written by block](one-storage-mode.md)
 - [One scheduler for background disk work](disk-scheduler.md)
+- [A slow disk under a bare majority](slow-disks.md)
 - [Levels of the disk reserve](disk-reserve-levels.md)
 - [Disks of different sizes](uneven-disks.md)
 

@@ -168,9 +168,7 @@ final class Progress {
     void flush(long readRound, long budgetBytes) {
         boolean messageDue = replyRequired || commitNoticeDue || readRound > sentReadRound;
         Peers peers = context.getPeers();
-        if ((!messageDue && sentIndex == log.getLastIndex())
-                || peers.isCongested(nodeId)
-                || context.isDiskStalled()) {
+        if ((!messageDue && sentIndex == log.getLastIndex()) || peers.isCongested(nodeId) || context.isDiskStalled()) {
             if (replyRequired) {
                 startAwaiting();
             }

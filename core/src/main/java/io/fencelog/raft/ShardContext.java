@@ -97,7 +97,9 @@ record ShardContext(
         long stallMillis = owner.getDiskStallMillis();
         return stallMillis > 2L * node.quorumTimeoutMillis()
                 && (stallMillis > 5L * node.quorumTimeoutMillis()
-                        || log.getMembership().isQuorum(voterId -> voterId != getNodeId() && getPeers().isAlive(voterId)));
+                        || log.getMembership()
+                                .isQuorum(voterId ->
+                                        voterId != getNodeId() && getPeers().isAlive(voterId)));
     }
 
     /**

@@ -1,7 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.SnapshotPacer;
-
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Generation;
@@ -18,6 +16,7 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.PreservedFiles;
 import io.fencelog.storage.file.ReplicaId;
+import io.fencelog.storage.file.SnapshotPacer;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
 import io.fencelog.storage.keys.KeyIndex;
@@ -376,12 +375,18 @@ final class DiskShardStore implements ShardStore {
     }
 
     @Override
-    public void saveSnapshot(LogBase base, long endOffset, StateMachine.Snapshot state, boolean isUrgent, Runnable callback) {
+    public void saveSnapshot(
+            LogBase base, long endOffset, StateMachine.Snapshot state, boolean isUrgent, Runnable callback) {
         prepareWrite();
         Runnable completion = skipIfDeleted(callback);
         long keyCount = keys.startFlush();
-        snapshotJob = context.snapshotPacer.startJob(latestSnapshot == null ? 0 : latestSnapshot.getInfo().fileBytes(), isUrgent || needsSnapshot());
-        snapshotWriter.writeSnapshot(base, endOffset, state, snapshotJob,
+        snapshotJob = context.snapshotPacer.startJob(
+                latestSnapshot == null ? 0 : latestSnapshot.getInfo().fileBytes(), isUrgent || needsSnapshot());
+        snapshotWriter.writeSnapshot(
+                base,
+                endOffset,
+                state,
+                snapshotJob,
                 written -> written.ifPresentOrElse(
                         file -> keys.awaitFlush(keyCount, isFlushed -> {
                             if (isFlushed) {
@@ -395,10 +400,10 @@ final class DiskShardStore implements ShardStore {
 
     @Override
     public void expediteSnapshot() {
- if (snapshotJob != null) {
- snapshotJob.markUrgent();
-}
-}
+        if (snapshotJob != null) {
+            snapshotJob.markUrgent();
+        }
+    }
 
     /** Entries below a snapshot are never applied again, so their results must be durable before the snapshot is. */
     private void publishSnapshot(SnapshotFile file, long keyCount, Runnable callback) {

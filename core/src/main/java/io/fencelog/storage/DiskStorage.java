@@ -1,12 +1,11 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.DiskMeter;
-
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.disk.Disk;
+import io.fencelog.storage.file.DiskMeter;
 import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileIds;
@@ -99,7 +98,14 @@ public final class DiskStorage implements Storage, AutoCloseable {
         space = new SpaceManager(context.disk, context.reader, context.options, compactor, shards.values());
         quotaProbe = new QuotaProbe(context);
         WalFiles walFiles = new WalFiles(context.disk, context.fileIds, context.openFiles, context.options);
-        WalWriter walWriter = new WalWriter(walFiles, scan.layout, identity.getFrameFormat(), identity.generation(), context.options, context.time, context.scheduler.commits);
+        WalWriter walWriter = new WalWriter(
+                walFiles,
+                scan.layout,
+                identity.getFrameFormat(),
+                identity.generation(),
+                context.options,
+                context.time,
+                context.scheduler.commits);
         wal = new WriteAheadLog(walWriter, context.walWriter, context.time, this::onWalFileReleased);
         pool = new WalFilePool(wal, walFiles, context.reader, context.deleter, context.scheduler, context.options);
         marker = new MarkerFile(context, wal, identity.generation(), scan.markers, shards.keySet());

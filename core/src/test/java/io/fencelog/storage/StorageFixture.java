@@ -1,7 +1,5 @@
 package io.fencelog.storage;
 
-import io.fencelog.storage.file.PausableExecutor;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.internal.MachineFailures;
@@ -13,6 +11,7 @@ import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.PausableExecutor;
 import io.fencelog.storage.file.StorageExecutors;
 import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.TaskRunner;
@@ -336,7 +335,7 @@ final class StorageFixture implements TimeSource {
                         addQueue(),
                         addQueue(),
                         PausableExecutor.withoutPauses(addQueue()),
- addQueue(),
+                        addQueue(),
                         Stream.generate(this::addQueue).limit(keyReaderCount).toList());
     }
 

@@ -1,11 +1,6 @@
 package io.fencelog.server;
 
-import java.util.concurrent.locks.LockSupport;
-
-import java.util.function.LongSupplier;
-
 import io.fencelog.storage.file.PausableExecutor;
-
 import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,8 +17,10 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The threads of one node that may block. A task that throws has lost work, which is fatal. Thread-safe. */
@@ -84,7 +81,7 @@ final class BackgroundThreads implements AutoCloseable {
                 createSerialExecutor("wal"),
                 createSerialExecutor("segment-writer"),
                 createSerialExecutor("snapshot-writer"),
- new PausableExecutor(createSerialExecutor("state-writer"), BackgroundThreads::sleepWhilePositive),
+                new PausableExecutor(createSerialExecutor("state-writer"), BackgroundThreads::sleepWhilePositive),
                 new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted),
                 Stream.generate(() -> createSerialExecutor("key-reader"))
                         .limit(KEY_READER_COUNT)

@@ -93,6 +93,21 @@ class DiskFaultScenarioTest extends Scenario {
         simulation.checkWritesResume();
     }
 
+    /** Nodes 3 to 5 are a healthy majority, but node 3 follows node 1 for as long as node 2 answers it. */
+    @Test
+    void hungReplicaThatSeesNoOtherMajorityStillFallsSilent() {
+        ActiveFault partition = network.dropPackets(packet -> packet.isBetweenNodes()
+                && ((packet.hasEndpoint(2) && !packet.hasEndpoint(1))
+                        || (packet.hasEndpoint(1) && (packet.hasEndpoint(4) || packet.hasEndpoint(5)))));
+        ActiveFault hungDisk = cluster.getNode(2).getProcess().hangDisk();
+
+        simulation.checkWritesResume();
+
+        assertThat(getReplica(1).isLeading()).isFalse();
+        hungDisk.heal();
+        partition.heal();
+    }
+
     @Test
     void leaderWithAHungDiskIsReplacedAndReportsTheStall() {
         ActiveFault hungDisk = cluster.getNode(1).getProcess().hangDisk();

@@ -64,7 +64,7 @@ final class FaultFactory {
                 stallConnections(node.id, context.drawElement(List.of(TrafficClass.values())), durationMillis);
             case REPLAY -> replayPackets(context.drawElement(List.of(1L, 100L, 2000L)));
             case CONNECTION_RESET -> runOnce(node.getProcess().getSockets()::closeAll);
-            case SLOW_DISK -> node.disk.addDelay(random.nextLong(1, 300));
+            case SLOW_DISK -> slowDisk(node.disk, random.nextLong(1, 300));
             case HUNG_DISK -> node.getProcess().hangDisk();
             case FULL_DISK ->
                 node.disk.limitFreeBytes(
@@ -93,6 +93,13 @@ final class FaultFactory {
                 runOnce(() -> context.drawElement(workload.getEngines())
                         .restart(random.nextBoolean() ? 0 : durationMillis, random.nextBoolean()));
         };
+    }
+
+    /** Either each task or each background write takes {@code delayMillis}. */
+    private ActiveFault slowDisk(SimulatedDisk disk, long delayMillis) {
+        return delayMillis % 3 == 0
+                ? disk.limitBandwidth(1000L * context.profile().storageOptions().ioBytes() / delayMillis)
+                : disk.addDelay(delayMillis);
     }
 
     DivergenceFault getDivergence() {

@@ -1,9 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.disk.ObservedDisk;
-
-import io.fencelog.storage.file.PausableExecutor;
-
 import io.fencelog.backup.NodeArchive;
 import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.node.Node;
@@ -19,6 +15,8 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.Storage;
+import io.fencelog.storage.disk.ObservedDisk;
+import io.fencelog.storage.file.PausableExecutor;
 import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;

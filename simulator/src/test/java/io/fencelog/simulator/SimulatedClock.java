@@ -37,8 +37,8 @@ final class SimulatedClock implements TimeSource {
 
     /** Advances the monotonic clock by the time for which the current storage task has waited, until that is set to 0. */
     void setBlockedMicros(long micros) {
- blockedMicros = micros;
-}
+        blockedMicros = micros;
+    }
 
     void shiftWallClock(long millis) {
         wallOffsetMillis += millis;

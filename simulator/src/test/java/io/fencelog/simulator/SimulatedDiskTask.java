@@ -1,8 +1,7 @@
 package io.fencelog.simulator;
 
-import java.util.List;
-
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;

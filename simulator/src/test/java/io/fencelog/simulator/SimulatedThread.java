@@ -1,10 +1,9 @@
 package io.fencelog.simulator;
 
-import java.util.function.BiConsumer;
-
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -29,7 +28,11 @@ final class SimulatedThread implements Executor {
     }
 
     /** The thread stays busy until {@code runner} has run its second argument. */
-    SimulatedThread(EventQueue events, LongSupplier delayMicros, BooleanSupplier runnable, BiConsumer<Queue<Runnable>, Runnable> runner) {
+    SimulatedThread(
+            EventQueue events,
+            LongSupplier delayMicros,
+            BooleanSupplier runnable,
+            BiConsumer<Queue<Runnable>, Runnable> runner) {
         this.events = events;
         this.delayMicros = delayMicros;
         this.runnable = runnable;

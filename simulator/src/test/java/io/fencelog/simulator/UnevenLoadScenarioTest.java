@@ -1,5 +1,7 @@
 package io.fencelog.simulator;
 
+import io.fencelog.storage.file.StorageOptions;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Routing;
@@ -168,7 +170,8 @@ class UnevenLoadScenarioTest extends LoadScenario {
     /** The base of the budget holds 160 of these calls, and over 450 are in transit. */
     @Test
     void budgetCoversTheRoundTripsOfABusyShard() {
-        startCluster(Profile.createForBacklogs(1));
+        // A frame is a quarter of a WAL file. With files of 2 MiB, these disks would store less than the 6 MB/s of this load.
+        startCluster(Profile.createForBacklogs(1).withStorageOptions(StorageOptions.forHeap(256 << 20)));
         load = new OpenLoopLoad(simulation, Routing.LEADER, 3000);
         checker = new BacklogChecker(simulation, load);
         // The delay of the disks keeps the base from growing.
@@ -179,7 +182,7 @@ class UnevenLoadScenarioTest extends LoadScenario {
         load.setRate(SHARD, 2000);
         events.runFor(3000);
 
-        assertThat(load.measureP99Millis(1000)).isLessThan(1000);
+        assertThat(load.measureP99Millis(1000)).isLessThan(600);
     }
 
     private void startLoad(Routing routing, int shardRate) {

@@ -30,6 +30,9 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
     /** The timer alone can make a tick this late. */
     private static final double IDLE_LOOP_MILLIS = 0.5;
 
+    /** With a saturated leader, an append takes about 8 times the delay of its ticks. */
+    private static final int MAX_LOOP_DELAYS_PER_APPEND = 12;
+
     static AppendDelay of(LoadReport report) {
         return new AppendDelay(
                 report.queueWaitMicros() / 1e3, report.serviceDelayMicros() / 1e3, report.loopDelayMicros() / 1e3);
@@ -80,13 +83,19 @@ record AppendDelay(double queueMillis, double serviceMillis, double loopMillis) 
      * @param isContinuing whether this node has just handed a shard over, which lowers the margin
      */
     boolean isMuchSlowerThan(AppendDelay other, boolean isContinuing) {
-        double maxServiceMillis = isContinuing ? 1.5 * other.serviceMillis + 5 : 2 * other.serviceMillis + 10;
+        // A node that has answered no append reports no service time, however late its loop is.
+        double otherMillis = Math.max(other.serviceMillis, other.loopMillis);
+        double maxServiceMillis = isContinuing ? 1.5 * otherMillis + 5 : 2 * otherMillis + 10;
         return other.hasShortQueue() && serviceMillis > maxServiceMillis;
     }
 
-    /** As {@link #isMuchSlowerThan}, for a node whose appends this one delays too, because its majority needs it. */
+    /**
+     * As {@link #isMuchSlowerThan}, for a node whose appends this one delays too, because its majority needs it.
+     * The loops must explain the delay: a handover does not shorten the wait for a disk or for another node.
+     */
     boolean hasMuchSlowerLoopThan(AppendDelay other, boolean isContinuing) {
-        return loopMillis > (isContinuing ? 1.5 * other.loopMillis + 1 : 2 * other.loopMillis + 2);
+        return loopMillis > (isContinuing ? 1.5 * other.loopMillis + 1 : 2 * other.loopMillis + 2)
+                && (isContinuing ? 2 : 1) * MAX_LOOP_DELAYS_PER_APPEND * loopMillis > serviceMillis;
     }
 
     /**

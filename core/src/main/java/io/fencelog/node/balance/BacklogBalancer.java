@@ -92,7 +92,13 @@ final class BacklogBalancer {
         delay = meter.getDelay(LoadMeter.PERIOD_COUNT);
         peerReports.clear();
         peerIds.stream().filter(peers::isAlive).forEach(nodeId -> peerReports.put(nodeId, peers.getLoad(nodeId)));
-        rule.update(getReport(), peerReports);
+        rule.update(
+                getReport(),
+                peerReports,
+                peerReports.keySet().stream()
+                        .collect(Collectors.toMap(
+                                nodeId -> nodeId,
+                                nodeId -> peers.getAnnouncedLeaders(nodeId).size())));
         headroom.update(peerReports, nodeId -> peers.getHealth(nodeId) == Health.NORMAL);
         if (metadataStore.getMetadata().getSetting(Setting.LEADER_BALANCING) == 0) {
             return;

@@ -27,8 +27,12 @@ final class HandoverRule {
 
     private static final double MIN_GAIN_MILLIS = 10;
 
+    /** In one step, a target gets about this share of this node's rate at most, or one shard. */
+    private static final double MAX_TARGET_SHARE = 0.25;
+
     private final LoopClock clock;
     private final LoadMeter meter;
+    private final LeaderGains gains = new LeaderGains();
     private final Map<Integer, Long> backlogMillisByPeer = new HashMap<>();
 
     /** The rates that this period's handovers add to each target. No report shows them yet. */
@@ -46,7 +50,11 @@ final class HandoverRule {
     }
 
     /** Called at the end of each period, with the reports of the live peers. */
-    void update(LoadReport ownReport, SortedMap<Integer, LoadReport> livePeerReports) {
+    void update(
+            LoadReport ownReport,
+            SortedMap<Integer, LoadReport> livePeerReports,
+            Map<Integer, Integer> leaderCountsByPeer) {
+        gains.addPeriod(leaderCountsByPeer);
         peerReports = livePeerReports;
         movedRatesByPeer.clear();
         double periodCount =
@@ -74,8 +82,14 @@ final class HandoverRule {
     }
 
     double getPeerRate(int nodeId) {
-        return peerReports.getOrDefault(nodeId, LoadReport.IDLE).getTotalRate()
-                + movedRatesByPeer.getOrDefault(nodeId, 0.0);
+        return peerReports.getOrDefault(nodeId, LoadReport.IDLE).getTotalRate() + getUnreportedRate(nodeId);
+    }
+
+    /** A shard from another node is assumed to be as busy as this node's mean one. */
+    private double getUnreportedRate(int nodeId) {
+        double meanShardRate =
+                meter.getTotalRate() / Math.max(1, meter.getShardLoads().size());
+        return gains.countRecentGains(nodeId) * meanShardRate + movedRatesByPeer.getOrDefault(nodeId, 0.0);
     }
 
     /**
@@ -86,6 +100,10 @@ final class HandoverRule {
         LoadReport target = peerReports.getOrDefault(targetId, LoadReport.IDLE);
         if (!isSlowerThan(AppendDelay.of(target), isBareMajority, isContinuing)
                 || (!isBareMajority && !isContinuing && hasHadRecentBacklog(targetId))) {
+            return false;
+        }
+        double movedRate = movedRatesByPeer.getOrDefault(targetId, 0.0);
+        if (movedRate > 0 && movedRate + shardRate / 2 > MAX_TARGET_SHARE * meter.getTotalRate()) {
             return false;
         }
         double ownRate = meter.getTotalRate() - getMovedRate();

@@ -65,16 +65,26 @@ public final class LeaderPolicy {
         if (health.shouldMoveLeaders()) {
             // Peers that are impaired too, as on a shared slow disk, do not qualify, so leaders do not circulate.
             for (Replica replica : replicas.getAll()) {
-                // A shard that arrives during the shutdown may come from a peer that is stopping too.
                 Leadership leader = replica.findLeadership();
-                transferAway(replica, health.isStopping() && leader != null && leader.getStartMillis() < stopMillis);
-                if (leader != null && health.isSlowerThanPeers()) {
+                if (leader == null || (health.hasOnlySlowDisk() && needsOwnDisk(replica))) {
+                    continue;
+                }
+                // A shard that arrives during the shutdown may come from a peer that is stopping too.
+                transferAway(replica, health.isStopping() && leader.getStartMillis() < stopMillis);
+                if (health.isSlowerThanPeers()) {
                     leader.stepDownIfTransferFails(
                             nodeId -> peers.getHealth(nodeId).isReliable());
                 }
             }
         }
         backlogBalancer.tick(health.getHealth(), peerIds);
+    }
+
+    /** Returns whether the shard's commits would wait for a slow disk under any leader. */
+    private boolean needsOwnDisk(Replica replica) {
+        return !replica.getMembership()
+                .isQuorum(nodeId ->
+                        nodeId != localNodeId && peers.isAlive(nodeId) && peers.getHealth(nodeId) != Health.DEGRADED);
     }
 
     /** Ranks the live nodes by health, and then by their {@link LeaderOrder}. All of them compute the same ranks. */

@@ -33,6 +33,7 @@ public final class HealthMonitor {
     private final SlownessDetector slowness;
     private final DivergenceDetector divergence;
     private final Storage storage;
+    private final DiskMonitor disk;
     private final PeerAdmission admission;
     private final Interval replicaCheckInterval = new Interval(100);
 
@@ -43,10 +44,6 @@ public final class HealthMonitor {
     private boolean catchingUp;
     private boolean leaderless;
 
-    private long durableWriteId;
-    private long diskProgressMillis;
-    private long diskLagStartMillis;
-    private long backlogStartMillis;
     private long majorityMillis;
     private long servingMillis;
     private long unservedMillis;
@@ -69,6 +66,7 @@ public final class HealthMonitor {
         this.slowness = slowness;
         this.divergence = divergence;
         storage = context.storage();
+        disk = new DiskMonitor(storage, tuning);
         this.admission = admission;
     }
 
@@ -97,6 +95,11 @@ public final class HealthMonitor {
         return !health.isReliable() && (stopping || diskProblem != null || !slowness.isAwaitingReports());
     }
 
+    /** Returns whether a slow disk is the only reason for {@link #shouldMoveLeaders}. */
+    public boolean hasOnlySlowDisk() {
+        return health == Health.DEGRADED && !storage.isFull() && !isUnfitToLead();
+    }
+
     public boolean isSlowerThanPeers() {
         return slowness.isConfirmed();
     }
@@ -113,7 +116,8 @@ public final class HealthMonitor {
     public boolean updateHealth(Collection<Integer> peerIds) {
         long nowMillis = clock.getNowMillis();
         slowness.tick(peerIds, health);
-        updateDiskProblem(nowMillis);
+        String slowDiskProblem = disk.findProblem(nowMillis, peers.getBaseRoundTripMillis());
+        diskProblem = storage.isFull() ? ReserveLevel.APPENDS.describeShortage() : slowDiskProblem;
         if (reachesMajority(peerIds)) {
             majorityMillis = nowMillis;
         }
@@ -136,7 +140,7 @@ public final class HealthMonitor {
         if (stopping || leaderless || getIsolationMillis() > 0 || slowness.getProblem() != null) {
             return Health.UNREADY;
         }
-        if (diskProblem != null || divergence.hasMinorityReplica() || admission.isMovePending()) {
+        if (diskProblem != null || isUnfitToLead()) {
             return Health.DEGRADED;
         }
         // After a stall, the node has a backlog of entries to store and apply.
@@ -144,6 +148,10 @@ public final class HealthMonitor {
             faultMillis = nowMillis;
         }
         return catchingUp || nowMillis - faultMillis < tuning.warmUpMillis() ? Health.WARMING_UP : Health.NORMAL;
+    }
+
+    private boolean isUnfitToLead() {
+        return divergence.hasMinorityReplica() || admission.isMovePending();
     }
 
     /** The peers include placed nodes that do not vote, so a shard can have a majority without most of them. */
@@ -177,32 +185,5 @@ public final class HealthMonitor {
             starting &= rejoining || (unservedCount > 0 && nowMillis - unservedMillis < tuning.warmUpMillis());
         }
         leaderless = nowMillis - servingMillis > tuning.quorumTimeoutMillis();
-    }
-
-    private void updateDiskProblem(long nowMillis) {
-        if (storage.getLagMillis() == 0 || storage.getDurableWriteId() != durableWriteId) {
-            durableWriteId = storage.getDurableWriteId();
-            diskProgressMillis = nowMillis;
-        }
-        // The storage's lag includes pauses of this process, which the loop's clock leaves out.
-        diskLagStartMillis = Math.max(diskLagStartMillis, nowMillis - storage.getLagMillis());
-        // Under overload every replica lags, and a transfer would only interrupt the shard. So progress suffices.
-        boolean stalled = storage.getBacklogBytes() > tuning.getBusyBacklogBytes()
-                ? nowMillis - diskProgressMillis > tuning.quorumTimeoutMillis()
-                : nowMillis - diskLagStartMillis > tuning.failureTimeoutMillis();
-        // A burst causes a brief backlog on every replica, and each transfer restarts the catch-up of lagging ones.
-        if (storage.getBacklogBytes() <= tuning.getSlowDiskBacklogBytes()) {
-            backlogStartMillis = nowMillis;
-        }
-        if (storage.isFull()) {
-            diskProblem = ReserveLevel.APPENDS.describeShortage();
-        } else if (stalled) {
-            diskProblem = "the disk is stalled or slow";
-        } else if (nowMillis - backlogStartMillis > tuning.failureTimeoutMillis()) {
-            // A disk can keep up with the WAL but not with segments. Its leaders move before their appends wait for it.
-            diskProblem = "the disk is too slow for the write rate";
-        } else {
-            diskProblem = null;
-        }
     }
 }

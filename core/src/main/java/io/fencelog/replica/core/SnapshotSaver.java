@@ -117,7 +117,8 @@ public final class SnapshotSaver {
         }
         savingIndex = applied.getIndex();
         attemptEndOffset = applied.state.getEndOffset();
-        store.saveSnapshot(log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, isUrgent, () -> finish(attempt));
+        store.saveSnapshot(
+                log.getBaseAt(savingIndex), applied.state.getEndOffset(), attempt, isUrgent, () -> finish(attempt));
     }
 
     /** Returns whether the latest snapshot covers {@code index}, and otherwise starts one. */

@@ -1,8 +1,7 @@
 package io.fencelog.storage.file;
 
-import java.util.function.LongConsumer;
-
 import io.fencelog.protocol.TimeSource;
+import java.util.function.LongConsumer;
 
 /** Measures how much of the disk the write-ahead log needs. Thread-safe, with one thread for each method that updates it. */
 public final class CommitLoad {

@@ -47,7 +47,8 @@ final class CongestionDetector {
     /** Returns a value from {@link #MIN_FACTOR} to 1. */
     double getFactor() {
         Reduction last = reduction;
-        return Math.min(1, last.factor * Math.pow(2, Math.max(0, time.getMonotonicNanos() - last.nanos) / DOUBLING_NANOS));
+        return Math.min(
+                1, last.factor * Math.pow(2, Math.max(0, time.getMonotonicNanos() - last.nanos) / DOUBLING_NANOS));
     }
 
     /** {@code latencyNanos} is the duration of one write and fsync of the WAL, less the time for its own bytes. */

@@ -156,7 +156,8 @@ public final class DiskScheduler {
     private double computeBytesPerSecond(DiskWork kind) {
         ByteRate followedRate = kind == DiskWork.DELETION ? writeRate : commits.rate;
         int minRatio = kind == DiskWork.SNAPSHOT ? MIN_SNAPSHOT_TO_LOG_RATIO : MIN_RATE_TO_FOLLOWED_RATIO;
-        double bytesPerSecond = Math.max(computeShare(kind) * diskBytesPerSecond, minRatio * followedRate.getBytesPerSecond());
+        double bytesPerSecond =
+                Math.max(computeShare(kind) * diskBytesPerSecond, minRatio * followedRate.getBytesPerSecond());
         double limitShare = kind.isFetch() ? (double) kind.weight / sumActiveWeights(kind, true) : 1;
         return switch (kind.limit) {
             case NONE -> bytesPerSecond;

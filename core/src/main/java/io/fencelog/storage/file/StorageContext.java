@@ -60,7 +60,8 @@ public final class StorageContext {
         segmentWriter = new TaskRunner(executors.segmentWriter(), executors.eventLoop());
         snapshotWriter = new TaskRunner(executors.snapshotWriter(), executors.eventLoop());
         stateWriter = new TaskRunner(executors.stateWriter().executor(), executors.eventLoop());
-        snapshotPacer = new SnapshotPacer(time, executors.stateWriter().sleeper(), () -> scheduler.claimRate(DiskWork.SNAPSHOT));
+        snapshotPacer = new SnapshotPacer(
+                time, executors.stateWriter().sleeper(), () -> scheduler.claimRate(DiskWork.SNAPSHOT));
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
         keyReaders = executors.keyReaders().stream()
                 .map(executor -> new TaskRunner(executor, executors.eventLoop()))

@@ -26,6 +26,13 @@ public record StorageExecutors(
     /** Searches the key index on {@code reader}, and writes snapshots on {@code snapshotWriter} without pauses. */
     public StorageExecutors(
             Executor eventLoop, Executor wal, Executor segmentWriter, Executor snapshotWriter, Executor reader) {
-        this(eventLoop, wal, segmentWriter, snapshotWriter, PausableExecutor.withoutPauses(snapshotWriter), reader, List.of(reader));
+        this(
+                eventLoop,
+                wal,
+                segmentWriter,
+                snapshotWriter,
+                PausableExecutor.withoutPauses(snapshotWriter),
+                reader,
+                List.of(reader));
     }
 }

@@ -83,7 +83,12 @@ public final class HistoryAppender {
                 || nowMillis >= syncDeadlineMillis) {
             sync(isSynced -> {});
         } else if (!catalog.closedBlocks.isEmpty()) {
-            writeClosedBlocks(() -> { tasks.writer.writeBackBlocks(); return true; }, result -> {});
+            writeClosedBlocks(
+                    () -> {
+                        tasks.writer.writeBackBlocks();
+                        return true;
+                    },
+                    result -> {});
         }
     }
 

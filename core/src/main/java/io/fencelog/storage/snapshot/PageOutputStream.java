@@ -1,7 +1,5 @@
 package io.fencelog.storage.snapshot;
 
-import io.fencelog.storage.file.SnapshotPacer;
-
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import java.io.IOException;
@@ -23,11 +21,11 @@ final class PageOutputStream extends OutputStream {
     /** Blocks until a write may start. */
     @FunctionalInterface
     interface Pacer {
- void awaitTurn(long position, int length);
-}
+        void awaitTurn(long position, int length);
+    }
 
     PageOutputStream(DiskFile file, ByteBuffer pages, Pacer pacer) {
- this.pacer = pacer;
+        this.pacer = pacer;
         this.file = file;
         this.pages = pages.clear();
     }

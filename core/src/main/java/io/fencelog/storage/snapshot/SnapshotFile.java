@@ -1,7 +1,5 @@
 package io.fencelog.storage.snapshot;
 
-import io.fencelog.storage.file.SnapshotPacer;
-
 import io.fencelog.api.StateMachine;
 import io.fencelog.protocol.LittleEndian;
 import io.fencelog.protocol.Membership;
@@ -13,6 +11,7 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.SnapshotPacer;
 import io.fencelog.storage.file.StorageContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -33,7 +32,12 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
 
     /** Writes the file and makes it durable. Returns nothing if {@code state} fails by itself. Blocks. */
     static Optional<SnapshotFile> write(
-            StorageContext context, FileName name, LogBase base, long endOffset, StateMachine.Snapshot state, SnapshotPacer.Job job)
+            StorageContext context,
+            FileName name,
+            LogBase base,
+            long endOffset,
+            StateMachine.Snapshot state,
+            SnapshotPacer.Job job)
             throws IOException {
         byte[] membership = base.membership().encode();
         byte[] prefix = new byte[FIXED_BYTES + membership.length];

@@ -1,7 +1,5 @@
 package io.fencelog.storage.snapshot;
 
-import io.fencelog.storage.file.SnapshotPacer;
-
 import io.fencelog.api.StateMachine;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.raft.InvariantViolationError;
@@ -12,6 +10,7 @@ import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
+import io.fencelog.storage.file.SnapshotPacer;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
 import java.io.IOException;
@@ -47,7 +46,11 @@ public final class SnapshotWriter {
      * @param job paces the writes, and is finished before {@code callback} runs
      */
     public void writeSnapshot(
-            LogBase base, long endOffset, StateMachine.Snapshot state, SnapshotPacer.Job job, Consumer<Optional<SnapshotFile>> callback) {
+            LogBase base,
+            long endOffset,
+            StateMachine.Snapshot state,
+            SnapshotPacer.Job job,
+            Consumer<Optional<SnapshotFile>> callback) {
         FileName name = allocateName();
         TaskRunner.IoSupplier<Optional<SnapshotFile>> task = () -> {
             Optional<SnapshotFile> file = TaskRunner.runUnlessFull(

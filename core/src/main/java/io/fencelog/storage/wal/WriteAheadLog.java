@@ -233,8 +233,8 @@ public final class WriteAheadLog {
 
     private void onProgress(WalProgress latest) {
         if (latest.writtenBytes() != progress.writtenBytes()) {
- lastFrameMillis = time.getMonotonicMillis();
-}
+            lastFrameMillis = time.getMonotonicMillis();
+        }
         progress = latest;
         while (!submittedGroups.isEmpty() && submittedGroups.element().lastWriteId <= latest.durableWriteId()) {
             submittedBytes -= submittedGroups.remove().bytes;

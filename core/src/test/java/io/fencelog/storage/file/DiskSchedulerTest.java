@@ -88,6 +88,31 @@ class DiskSchedulerTest {
     }
 
     @Test
+    void lastingWaitsOfCommitsDeferSnapshotsToAQuarterOfTheLogsRateUntilTheyEnd() {
+        logBytesPerMilli = 40 << 10;
+        double logRate = 40 * 1000 / 1024.0;
+        double healthyRate = measureMebibytesPerSecond(DiskWork.SNAPSHOT).get(0);
+        assertThat(healthyRate).isCloseTo(1024.0 * 16 / 80, withinPercentage(5));
+
+        slowSyncMillis = 40;
+        assertThat(measureMebibytesPerSecond(DiskWork.SNAPSHOT).get(0)).isCloseTo(logRate / 4, withinPercentage(10));
+
+        slowSyncMillis = 0;
+        measureMebibytesPerSecond(DiskWork.SNAPSHOT);
+        assertThat(measureMebibytesPerSecond(DiskWork.SNAPSHOT).get(0)).isCloseTo(healthyRate, withinPercentage(1));
+    }
+
+    @Test
+    void singleSlowFsyncsAreNoCongestion() {
+        for (int frame = 1; frame <= 5000; frame++) {
+            long durationMillis = frame % 1000 == 0 ? 150 : 1;
+            time.nowMillis += durationMillis;
+            scheduler.commits.onFrameSynced(durationMillis * 1_000_000, 4 << 10);
+            assertThat(scheduler.getCongestionFactor()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void evenlySlowDiskDoesNotRaiseTheWeightOfCommits() {
         for (int frame = 0; frame < 1000; frame++) {
             time.nowMillis += 10;
@@ -96,6 +121,7 @@ class DiskSchedulerTest {
         }
 
         assertThat(scheduler.commits.getWeight()).isEqualTo(64);
+        assertThat(scheduler.getCongestionFactor()).isEqualTo(1);
     }
 
     @Test

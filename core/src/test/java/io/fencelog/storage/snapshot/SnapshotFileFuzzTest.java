@@ -48,7 +48,8 @@ class SnapshotFileFuzzTest {
 
         MemoryDisk disk = new MemoryDisk();
         try (DiskFile file = disk.open(NAME.toString(), Disk.Mode.WRITE)) {
-            PageOutputStream output = new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES), (position, length) -> {});
+            PageOutputStream output =
+                    new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES), (position, length) -> {});
             stream.writeTo(output);
             assertThat(output.finish()).isEqualTo(file.getSize());
             assertThat(PageInputStream.openVerified(file).readAllBytes()).isEqualTo(stream.toByteArray());

@@ -21,7 +21,8 @@ class SnapshotStreamTest {
     void availableIsTheExactRemainder(byte[] content) throws IOException {
         MemoryDisk disk = new MemoryDisk();
         try (DiskFile file = disk.open(NAME.toString(), Disk.Mode.WRITE)) {
-            PageOutputStream output = new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES), (position, length) -> {});
+            PageOutputStream output =
+                    new PageOutputStream(file, disk.allocateBuffer(2 * Disk.PAGE_BYTES), (position, length) -> {});
             output.write(HEADER.encode());
             output.write(content);
             output.finish();

@@ -1,17 +1,15 @@
 package io.fencelog.server.metrics;
 
-import org.jspecify.annotations.Nullable;
-
-import io.fencelog.storage.file.DiskMeter;
-
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.replica.core.StageTimer;
 import io.fencelog.server.net.LoopTimes;
+import io.fencelog.storage.file.DiskMeter;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
 
 /** The counters and histograms of one node. Thread-safe; recording takes no lock, and allocates only the timers of sampled appends. */
 @SuppressWarnings("EnumOrdinal") // Ordinals index an array in memory only.
