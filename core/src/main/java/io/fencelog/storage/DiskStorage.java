@@ -1,14 +1,12 @@
 package io.fencelog.storage;
 
 import io.fencelog.protocol.TimeSource;
-import io.fencelog.raft.DiskTrust;
 import io.fencelog.raft.HardState;
 import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DiskMeter;
 import io.fencelog.storage.file.DiskScheduler;
 import io.fencelog.storage.file.FileHeader;
-import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.StorageExecutors;
@@ -19,13 +17,11 @@ import io.fencelog.storage.segment.SegmentResources;
 import io.fencelog.storage.segment.SyncPoint;
 import io.fencelog.storage.wal.WalFilePool;
 import io.fencelog.storage.wal.WalFiles;
-import io.fencelog.storage.wal.WalRecord;
 import io.fencelog.storage.wal.WalWriter;
 import io.fencelog.storage.wal.WriteAheadLog;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
@@ -36,14 +32,12 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** {@link Storage} in the files of one directory. docs/storage.md describes them. */
 public final class DiskStorage implements Storage, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DiskStorage.class);
-    private static final byte[] NO_VALUE = new byte[0];
 
     private final StorageContext context;
     private final Closeable lock;
@@ -56,7 +50,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
     private final Compactor compactor;
     private final SegmentResources segmentResources;
     final NavigableMap<Integer, DiskShardStore> shards = new TreeMap<>();
-    private final SortedMap<Integer, byte[]> nodeValues;
+    private final NodeRecords records;
+    private final BootRecorder boot;
     private final SpaceManager space;
     private final QuotaProbe quotaProbe;
     private final KeyIndexes keyIndexes;
@@ -70,11 +65,6 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     private boolean isClosed;
 
-    private Identity identity;
-
-    /** Set until this boot is recorded. Nothing is written before that. */
-    private @Nullable DirectoryScan unrecordedScan;
-
     /** WAL files that no segment in service refers to, and that segments out of service may need. */
     private final Queue<FileName> unpinnedFiles = new ArrayDeque<>();
 
@@ -82,8 +72,6 @@ public final class DiskStorage implements Storage, AutoCloseable {
             throws IOException {
         this.context = context;
         this.lock = lock;
-        this.identity = identity;
-        unrecordedScan = scan;
         directoryId = identity.getDirectoryId();
         hasDiscardedFrame = scan.discardedFrame != null;
         if (hasDiscardedFrame) {
@@ -110,10 +98,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
         pool = new WalFilePool(wal, walFiles, context.reader, context.deleter, context.scheduler, context.options);
         marker = new MarkerFile(context, wal, identity.generation(), scan.markers, shards.keySet());
         keyIndexes = new KeyIndexes(context, identity.salt(), space::isFull, space::getFreeBytes);
-        nodeValues = scan.nodeValues;
-        checkpointer = new Checkpointer(wal, context.options, shards.values(), this::releaseWalFilesBefore);
+        records = new NodeRecords(wal, marker, shards.values(), scan.nodeValues);
+        checkpointer = new Checkpointer(wal, context.options, shards.values(), records::releaseWalFilesBefore);
         lostHistory = new LostHistory(context);
         leftoverFiles = new LeftoverFiles(context, shards, lostHistory);
+        boot = new BootRecorder(context, identity, scan, wal, marker, records, leftoverFiles);
         scrubbers = Scrubber.createAll(shards, context);
         scan.shards.forEach(this::addShard);
     }
@@ -201,63 +190,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     /** Records this boot in the directory, unless that is done. Blocks. */
     void startWriting() throws IOException {
-        DirectoryScan scan = unrecordedScan;
-        if (scan == null) {
-            return;
+        if (!boot.isRecorded()) {
+            boot.recordBoot(shards.values(), lostHistory, compactor);
+            space.setFreeBytes(context.disk.getFreeBytes());
+            volumeId = context.disk.getVolumeId();
         }
-        // The old generation in the identity files is what tells the leftover files, so they are renamed first.
-        UnreplayedData.setAside(context, lostHistory, scan);
-        leftoverFiles.setStartupListing(context.disk.listFiles());
-        marker.openFile();
-        // The WAL is fsynced by now. Otherwise a power loss could restore the boot record of the copy rewritten here.
-        identity.write(context.disk, 1 - scan.retainedIdentityCopy);
-        context.fileIds.storeBound(FileIds.Creator.values());
-        // This also makes durable the renames and deletions of a killed process, on which the scan has relied.
-        context.disk.syncDirectory();
-        recordBoot(scan);
-        unrecordedScan = null;
-    }
-
-    /** Lowered trust is written before the records that remove its evidence: the marker's record and the release. */
-    private void recordBoot(DirectoryScan scan) throws IOException {
-        if (scan.trust != DiskTrust.INTACT && !shards.isEmpty()) {
-            LOGGER.warn(
-                    "dataDirectory={} was copied, restored or damaged: trust={}, damage={}",
-                    context.disk,
-                    scan.trust,
-                    scan.damage);
-        }
-        if (scan.layout.isIntact()) {
-            rewriteNodeState();
-        } else {
-            shards.values().forEach(store -> store.log.rewriteAfterDamage());
-            rewriteNodeValues();
-            // The intact records of the damaged files are written again first, and the release would recycle those
-            // files.
-            wal.flushAtStartup();
-            UnreplayedData.setAsideFiles(context, scan, scan.damagedWalFiles);
-            leftoverFiles.addDamagedWalFiles(context.disk.listFiles(), scan.areAllReplicasKnown);
-            releaseWalFilesBefore(wal.getProgress().headSequence());
-        }
-        List<FileName> obsoleteFiles = scan.obsoleteFiles;
-        wal.runWhenDurable(() -> obsoleteFiles.forEach(context.deleter::deleteLater));
-        List<FileName> releasedFiles = scan.layout.releasedFiles();
-        wal.runWhenDurable(() -> compactor.addReleasedFiles(releasedFiles));
-        if (wal.flushAtStartup()) {
-            finishBoot(scan.retainedIdentityCopy);
-        }
-        space.setFreeBytes(context.disk.getFreeBytes());
-        volumeId = context.disk.getVolumeId();
-    }
-
-    /** Changes the fingerprint of an older format's identity file, so the marker's record must be durable by now. */
-    private void finishBoot(int retainedIdentityCopy) throws IOException {
-        identity.write(context.disk, retainedIdentityCopy);
-        marker.renameAtStartup();
-        List<String> names =
-                new ArrayList<>(List.of(Identity.getFileName(0), Identity.getFileName(1), FileIds.FILE_NAME));
-        FileName.listFiles(context.disk).forEach(name -> names.add(name.toString()));
-        context.disk.restrictAccess(names);
     }
 
     @Override
@@ -290,7 +227,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
     public void deleteShard(int shard) {
         DiskShardStore store = shards.remove(shard);
         if (store != null) {
-            store.delete();
+            store.lifecycle.delete();
         }
     }
 
@@ -306,25 +243,17 @@ public final class DiskStorage implements Storage, AutoCloseable {
 
     @Override
     public byte[] getNodeValue(NodeValue name) {
-        return nodeValues.getOrDefault(name.getKey(), NO_VALUE);
+        return records.getNodeValue(name);
     }
 
     @Override
     public void raiseDirectoryFormat(int formatVersion) {
-        Identity raised = identity.withMinFormat(formatVersion);
-        if (!raised.equals(identity)) {
-            identity = raised;
-            context.writeBarrier.runBeforeLaterWrites(context.snapshotWriter, () -> {
-                raised.write(context.disk, 0);
-                raised.write(context.disk, 1);
-            });
-        }
+        boot.raiseDirectoryFormat(formatVersion);
     }
 
     @Override
     public long putNodeValue(NodeValue name, byte[] value) {
-        nodeValues.put(name.getKey(), value);
-        return appendNodeValue(name.getKey(), value);
+        return records.putNodeValue(name, value);
     }
 
     @Override
@@ -409,7 +338,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         leftoverFiles.tick(nowMillis);
         context.writeBarrier.tick(nowMillis);
         while (!unpinnedFiles.isEmpty() && !leftoverFiles.mayHoldSegments()) {
-            addUnusedFile(unpinnedFiles.remove());
+            pool.addUnusedFile(unpinnedFiles.remove());
         }
         wal.tick(nowMillis);
         context.deleter.tick();
@@ -441,16 +370,8 @@ public final class DiskStorage implements Storage, AutoCloseable {
         if (context.writeBarrier.isBlocking()) {
             wal.dropUnflushedWrites();
         }
-        context.snapshotPacer.stop();
         CompletableFuture<Void> stopped = CompletableFuture.allOf(
-                unrecordedScan == null ? wal.stop() : context.walWriter.stop(() -> {}),
-                context.segmentWriter.stop(() -> {}),
-                context.snapshotWriter.stop(() -> {}),
-                context.stateWriter.stop(() -> {}),
-                context.reader.stop(() -> {}),
-                CompletableFuture.allOf(context.keyReaders.stream()
-                        .map(reader -> reader.stop(() -> {}))
-                        .toArray(CompletableFuture<?>[]::new)));
+                boot.isRecorded() ? wal.stop() : context.walWriter.stop(() -> {}), context.stopBackgroundWork());
         Closeable files = context.openFiles;
         try (lock;
                 files) {
@@ -486,34 +407,11 @@ public final class DiskStorage implements Storage, AutoCloseable {
         return store;
     }
 
-    private long appendNodeValue(int key, byte[] value) {
-        return wal.append(WalRecord.ofBytes(WalRecord.Type.NODE_VALUE, key, value));
-    }
-
-    private void rewriteNodeState() {
-        shards.values().forEach(store -> store.log.rewriteManifest());
-        rewriteNodeValues();
-        marker.appendRecord();
-    }
-
-    private void rewriteNodeValues() {
-        nodeValues.forEach(this::appendNodeValue);
-    }
-
-    private void releaseWalFilesBefore(long sequence) {
-        rewriteNodeState();
-        wal.append(WalRecord.ofNumber(WalRecord.Type.RELEASE, 0, sequence));
-    }
-
-    private void addUnusedFile(FileName name) {
-        pool.addUnusedFile(name);
-    }
-
     private void onWalFileReleased(FileName name) {
         if (name.isReferable()) {
             compactor.addReleasedFiles(List.of(name));
         } else {
-            addUnusedFile(name);
+            pool.addUnusedFile(name);
         }
     }
 }

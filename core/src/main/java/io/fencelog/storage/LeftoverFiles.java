@@ -159,11 +159,11 @@ final class LeftoverFiles {
         if (owners.isEmpty() && areOwnersReplaced(file)) {
             deleteFile(file);
         } else if ((owners.isEmpty() && !isAwaitingOwner(file))
-                || owners.stream().anyMatch(store -> store.mayHaveLostDataOf(findGeneration(file, store)))) {
+                || owners.stream().anyMatch(store -> store.lifecycle.mayHaveLostDataOf(findGeneration(file, store)))) {
             context.segmentWriter.execute(
                     () -> TaskRunner.tryRun(() -> preserveFile(file)), () -> lostHistory.refreshFiles(() -> {}));
         } else if (!owners.isEmpty()
-                && owners.stream().allMatch(store -> store.isCompleteIn(findGeneration(file, store)))) {
+                && owners.stream().allMatch(store -> store.lifecycle.isCompleteIn(findGeneration(file, store)))) {
             deleteFile(file);
         }
     }
@@ -178,7 +178,7 @@ final class LeftoverFiles {
     private static long findGeneration(PreservedFiles.Leftover file, DiskShardStore store) {
         return findShard(file).isPresent()
                 ? file.generation()
-                : Math.min(file.generation(), store.getRecoveredGeneration());
+                : Math.min(file.generation(), store.lifecycle.getRecoveredGeneration());
     }
 
     /** A replica that no complete majority has replaced leaves files to be preserved. */

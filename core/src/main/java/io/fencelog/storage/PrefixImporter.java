@@ -20,12 +20,12 @@ final class PrefixImporter {
     /** Imports chunks until one changes no gap of {@code successor}. */
     void startImport(DiskShardStore successor, Map<String, String> currentNames) {
         List<HistoryGap> gaps = successor.getGaps();
-        if (isImporting || gaps.isEmpty() || !successor.isInGeneration(generation)) {
+        if (isImporting || gaps.isEmpty() || !successor.lifecycle.isInGeneration(generation)) {
             return;
         }
         isImporting = true;
         prefix.exportChunk(gaps, currentNames, chunk -> {
-            if (successor.isInGeneration(generation)) {
+            if (successor.lifecycle.isInGeneration(generation)) {
                 successor.importHistory(chunk, () -> {
                     isImporting = false;
                     if (!successor.getGaps().equals(gaps)) {

@@ -37,7 +37,7 @@ final class Scrubber {
             return List.of();
         }
         return List.of(
-                new Scrubber(shards, context, DiskShardStore::scrubSnapshot),
+                new Scrubber(shards, context, (store, callback) -> store.snapshots.scrubSnapshot(callback)),
                 new Scrubber(
                         shards,
                         context,

@@ -40,7 +40,7 @@ final class SegmentReimports {
     private static boolean continuesHistory(DiskShardStore store, long generation) {
         return store.log.getManifest().hardState().trust().isTrusted()
                 && store.history.getUnverifiedIndex() == 0
-                && store.isInGeneration(generation);
+                && store.lifecycle.isInGeneration(generation);
     }
 
     private void startImport(DiskShardStore store, PreservedFiles.Leftover file, FileName original) {

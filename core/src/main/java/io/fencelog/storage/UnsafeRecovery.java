@@ -107,7 +107,7 @@ public final class UnsafeRecovery implements AutoCloseable {
         if (chosen.nodeId() == nodeId) {
 
             saveLostEntries(chosen.shard(), log.entries.getEntriesAfter(keptIndex));
-            store.adoptSalvagedEntries(log.tailMatches);
+            store.lifecycle.adoptSalvagedEntries(log.tailMatches);
             Membership previous = log.entries.getMembership();
             Membership membership = Membership.ofSoleVoter(
                     previous.metadataVersion(), nodeId, wholeCopy ? previous.voters() : List.of());

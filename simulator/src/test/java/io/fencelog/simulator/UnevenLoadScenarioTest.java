@@ -1,7 +1,5 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.file.StorageOptions;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Routing;
@@ -9,6 +7,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.DiskScheduler;
+import io.fencelog.storage.file.StorageOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -170,7 +169,8 @@ class UnevenLoadScenarioTest extends LoadScenario {
     /** The base of the budget holds 160 of these calls, and over 450 are in transit. */
     @Test
     void budgetCoversTheRoundTripsOfABusyShard() {
-        // A frame is a quarter of a WAL file. With files of 2 MiB, these disks would store less than the 6 MB/s of this load.
+        // A frame is a quarter of a WAL file. With files of 2 MiB, these disks would store less than the 6 MB/s of this
+        // load.
         startCluster(Profile.createForBacklogs(1).withStorageOptions(StorageOptions.forHeap(256 << 20)));
         load = new OpenLoopLoad(simulation, Routing.LEADER, 3000);
         checker = new BacklogChecker(simulation, load);

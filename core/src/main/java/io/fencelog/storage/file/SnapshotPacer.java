@@ -80,7 +80,7 @@ public final class SnapshotPacer {
     }
 
     /** Ends all waits, so that storage can close. */
-    public void stop() {
+    void stop() {
         isStopped = true;
         updateRate();
     }

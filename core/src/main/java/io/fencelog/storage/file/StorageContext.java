@@ -8,6 +8,8 @@ import io.fencelog.storage.disk.QuotaDisk;
 import io.fencelog.storage.disk.UncachedFiles;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The resources that all files of one open data directory share. Thread-safe unless a method says otherwise. */
 public final class StorageContext {
@@ -74,5 +76,14 @@ public final class StorageContext {
         preservedFiles = new PreservedFiles(disk);
         writeBarrier = new WriteBarrier(time);
         fileIds = new FileIds(disk, generation);
+    }
+
+    /** Cancels the queued tasks of all executors but the WAL's, and completes once their running tasks have ended. Event loop only. */
+    public CompletableFuture<Void> stopBackgroundWork() {
+        snapshotPacer.stop();
+        return CompletableFuture.allOf(
+                Stream.concat(Stream.of(segmentWriter, snapshotWriter, stateWriter, reader), keyReaders.stream())
+                        .map(runner -> runner.stop(() -> {}))
+                        .toArray(CompletableFuture<?>[]::new));
     }
 }
