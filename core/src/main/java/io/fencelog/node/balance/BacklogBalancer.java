@@ -181,16 +181,20 @@ final class BacklogBalancer {
         return leader.findLaggingVoters().stream().anyMatch(peers::isAlive);
     }
 
-    /** Returns the voters of {@code replica} that have headroom: those of the preferred zone first, then the least loaded. */
+    /** Returns the voters of {@code replica} that have headroom, the least loaded first. Those of the preferred zone exclude all others. */
     private List<Integer> findTargets(Replica replica, double shardRate, boolean isContinuing) {
         boolean isBareMajority = hasBareMajority(replica);
-        return replica.getMembership().voters().stream()
+        List<Integer> targetIds = replica.getMembership().voters().stream()
                 .filter(nodeId -> order.getNodeIds(replica.getShard()).contains(nodeId)
                         && peers.getEligibleMillis(nodeId) >= 0
                         && peers.getLoad(nodeId).acceptsShard(replica.getShard())
                         && rule.isWorthwhile(nodeId, shardRate, isBareMajority, isContinuing))
-                .sorted(Comparator.<Integer, Boolean>comparing(nodeId -> !order.isInPreferredZone(nodeId))
-                        .thenComparingDouble(nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
+                .toList();
+        boolean staysInZone = targetIds.stream().anyMatch(order::isInPreferredZone);
+        return targetIds.stream()
+                .filter(nodeId ->
+                        (!staysInZone || order.isInPreferredZone(nodeId)) && !rule.hasFullStep(nodeId, shardRate))
+                .sorted(Comparator.comparingDouble(nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
                 .toList();
     }
 

@@ -81,6 +81,12 @@ final class HandoverRule {
                 .sum();
     }
 
+    /** Returns whether this step has given {@code targetId} so much that a further shard must wait for the next. */
+    boolean hasFullStep(int targetId, double shardRate) {
+        double movedRate = movedRatesByPeer.getOrDefault(targetId, 0.0);
+        return movedRate > 0 && movedRate + shardRate / 2 > MAX_TARGET_SHARE * meter.getTotalRate();
+    }
+
     double getPeerRate(int nodeId) {
         return peerReports.getOrDefault(nodeId, LoadReport.IDLE).getTotalRate() + getUnreportedRate(nodeId);
     }
@@ -100,10 +106,6 @@ final class HandoverRule {
         LoadReport target = peerReports.getOrDefault(targetId, LoadReport.IDLE);
         if (!isSlowerThan(AppendDelay.of(target), isBareMajority, isContinuing)
                 || (!isBareMajority && !isContinuing && hasHadRecentBacklog(targetId))) {
-            return false;
-        }
-        double movedRate = movedRatesByPeer.getOrDefault(targetId, 0.0);
-        if (movedRate > 0 && movedRate + shardRate / 2 > MAX_TARGET_SHARE * meter.getTotalRate()) {
             return false;
         }
         double ownRate = meter.getTotalRate() - getMovedRate();
