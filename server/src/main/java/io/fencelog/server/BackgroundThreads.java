@@ -1,5 +1,6 @@
 package io.fencelog.server;
 
+import io.fencelog.storage.file.PausableExecutor;
 import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,8 +17,10 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** The threads of one node that may block. A task that throws has lost work, which is fatal. Thread-safe. */
@@ -78,6 +81,7 @@ final class BackgroundThreads implements AutoCloseable {
                 createSerialExecutor("wal"),
                 createSerialExecutor("segment-writer"),
                 createSerialExecutor("snapshot-writer"),
+                new PausableExecutor(createSerialExecutor("state-writer"), BackgroundThreads::sleepWhilePositive),
                 new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted),
                 Stream.generate(() -> createSerialExecutor("key-reader"))
                         .limit(KEY_READER_COUNT)
@@ -118,6 +122,12 @@ final class BackgroundThreads implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    private static void sleepWhilePositive(LongSupplier remainingNanos) {
+        for (long nanos = remainingNanos.getAsLong(); nanos > 0; nanos = remainingNanos.getAsLong()) {
+            LockSupport.parkNanos(nanos);
         }
     }
 

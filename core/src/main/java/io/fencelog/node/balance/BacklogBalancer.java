@@ -92,7 +92,13 @@ final class BacklogBalancer {
         delay = meter.getDelay(LoadMeter.PERIOD_COUNT);
         peerReports.clear();
         peerIds.stream().filter(peers::isAlive).forEach(nodeId -> peerReports.put(nodeId, peers.getLoad(nodeId)));
-        rule.update(getReport(), peerReports);
+        rule.update(
+                getReport(),
+                peerReports,
+                peerReports.keySet().stream()
+                        .collect(Collectors.toMap(
+                                nodeId -> nodeId,
+                                nodeId -> peers.getAnnouncedLeaders(nodeId).size())));
         headroom.update(peerReports, nodeId -> peers.getHealth(nodeId) == Health.NORMAL);
         if (metadataStore.getMetadata().getSetting(Setting.LEADER_BALANCING) == 0) {
             return;
@@ -175,16 +181,20 @@ final class BacklogBalancer {
         return leader.findLaggingVoters().stream().anyMatch(peers::isAlive);
     }
 
-    /** Returns the voters of {@code replica} that have headroom: those of the preferred zone first, then the least loaded. */
+    /** Returns the voters of {@code replica} that have headroom, the least loaded first. Those of the preferred zone exclude all others. */
     private List<Integer> findTargets(Replica replica, double shardRate, boolean isContinuing) {
         boolean isBareMajority = hasBareMajority(replica);
-        return replica.getMembership().voters().stream()
+        List<Integer> targetIds = replica.getMembership().voters().stream()
                 .filter(nodeId -> order.getNodeIds(replica.getShard()).contains(nodeId)
                         && peers.getEligibleMillis(nodeId) >= 0
                         && peers.getLoad(nodeId).acceptsShard(replica.getShard())
                         && rule.isWorthwhile(nodeId, shardRate, isBareMajority, isContinuing))
-                .sorted(Comparator.<Integer, Boolean>comparing(nodeId -> !order.isInPreferredZone(nodeId))
-                        .thenComparingDouble(nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
+                .toList();
+        boolean staysInZone = targetIds.stream().anyMatch(order::isInPreferredZone);
+        return targetIds.stream()
+                .filter(nodeId ->
+                        (!staysInZone || order.isInPreferredZone(nodeId)) && !rule.hasFullStep(nodeId, shardRate))
+                .sorted(Comparator.comparingDouble(nodeId -> rule.getPeerRate(nodeId) + getMeanMachineRate(nodeId)))
                 .toList();
     }
 
