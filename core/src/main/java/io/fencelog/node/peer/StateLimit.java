@@ -48,7 +48,7 @@ public final class StateLimit {
     }
 
     public static long measureStateBytes(Replica replica) {
-        return replica.getState().getSessionBytes()
+        return replica.getState().getSessionUsage().getSessionBytes()
                 + replica.getState().getMessages().getHeapBytes()
                 + replica.getSnapshots().estimateMachineBytes();
     }
@@ -80,7 +80,7 @@ public final class StateLimit {
         long largestBytes = 0;
         for (Replica replica : replicas.getAll()) {
             long replicaBytes = measureStateBytes(replica);
-            sessionBytes += replica.getState().getSessionBytes();
+            sessionBytes += replica.getState().getSessionUsage().getSessionBytes();
             totalBytes += replicaBytes;
             largestBytes = Math.max(largestBytes, replicaBytes);
         }
@@ -104,9 +104,9 @@ public final class StateLimit {
         long unopenedBytes = 0;
         long reservedBytes = 0;
         for (Replica replica : replicas.getAll()) {
-            reservedBytes += replica.getState().getReservedSessionBytes();
-            unopenedBytes += replica.getState().getGrantedSessionBytes()
-                    - replica.getState().getLatestSessionBytes();
+            reservedBytes += replica.getState().getSessionUsage().getReservedSessionBytes();
+            unopenedBytes += replica.getState().getSessionUsage().getGrantedSessionBytes()
+                    - replica.getState().getSessionUsage().getLatestSessionBytes();
         }
         return Math.max(0, Math.min(unopenedBytes, reservedBytes));
     }

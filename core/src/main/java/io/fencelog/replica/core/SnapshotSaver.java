@@ -86,7 +86,11 @@ public final class SnapshotSaver {
         ShardState state = applier.getApplied().state;
         return state.getMachineBytes() >= 0
                 ? state.getMachineBytes()
-                : HEAP_BYTES_PER_SNAPSHOT_BYTE * Math.max(0, getLatest().fileBytes() - state.getSessionBytes());
+                : HEAP_BYTES_PER_SNAPSHOT_BYTE
+                        * Math.max(
+                                0,
+                                getLatest().fileBytes()
+                                        - state.getSessionUsage().getSessionBytes());
     }
 
     public long getBytesSinceSnapshot() {

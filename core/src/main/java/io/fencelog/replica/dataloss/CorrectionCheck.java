@@ -185,7 +185,7 @@ final class CorrectionCheck {
     private List<Conflict> createPrefixConflicts(IdempotencyKey key, String correctedKey, boolean isMessageId) {
         return Stream.concat(
                         isMessageId ? Stream.of(correctedKey) : Stream.empty(),
-                        state.listLostGenerations().stream()
+                        state.getGenerations().listLostGenerations().stream()
                                 .map(generation -> MessageRepairs.KEY_PREFIX + generation + ":" + correctedKey))
                 .filter(text -> !text.equals(key.text()) && text.length() <= Limits.MAX_IDEMPOTENCY_KEY_LENGTH)
                 .map(text -> new Conflict(

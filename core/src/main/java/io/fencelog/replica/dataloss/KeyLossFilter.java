@@ -192,8 +192,9 @@ public final class KeyLossFilter implements AbsentKeyPolicy {
         String idempotencyKey = KeyedBatch.decodeKey(batch).text();
         // A session's request is no orphan of the recovery that began its epoch's generation, or of an earlier one.
         RequestId sessionRequestId = isReplay ? OrphanFilter.parseSessionRequestId(idempotencyKey) : null;
-        long epochStartMillis =
-                sessionRequestId == null ? 0 : state.getRecoveryMillis(Generation.ofRequest(sessionRequestId));
+        long epochStartMillis = sessionRequestId == null
+                ? 0
+                : state.getGenerations().getRecoveryMillis(Generation.ofRequest(sessionRequestId));
         return isCorrection(idempotencyKey)
                 ? 0
                 : predictDestinations(append).stream()

@@ -79,7 +79,7 @@ final class OrphanSearch implements LeaderTask {
     public void tick() {
         if (state.getRecoveryStage() != RecoveryStage.OPEN
                 && state.supports(CommandType.RECORD_RECOVERY_TIME)
-                && !state.hasRecoveryTime()) {
+                && !state.getGenerations().hasRecoveryTime()) {
             recordRecoveryTime();
             return;
         }

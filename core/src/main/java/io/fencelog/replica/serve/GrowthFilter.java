@@ -75,7 +75,8 @@ public final class GrowthFilter {
                         .filter(hosted -> hosted.getShard() != ClusterMetadata.METADATA_SHARD)
                         .toList();
         long sampleCount = sample.stream()
-                .mapToLong(sampled -> counter.applyAsLong(sampled.getState().getClientIdCounts()))
+                .mapToLong(sampled ->
+                        counter.applyAsLong(sampled.getState().getSessionUsage().getClientIdCounts()))
                 .sum();
         return sampleCount * shardCount / Math.max(1, sample.size());
     }

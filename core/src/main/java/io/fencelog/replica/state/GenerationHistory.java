@@ -19,7 +19,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The generations that a shard has logged, and the end offset that survived each loss of its history. */
-final class GenerationHistory {
+public final class GenerationHistory {
     private final NavigableMap<Long, Long> survivingOffsetByGeneration = new TreeMap<>();
 
     /** Unless it is empty, a snapshot has it, and the complement of the count of surviving offsets. */
@@ -57,11 +57,13 @@ final class GenerationHistory {
         return new Reply.Done();
     }
 
-    boolean hasRecoveryTime() {
+    /** Returns whether {@link Command.RecordRecoveryTime} is applied for the last loss of history. */
+    public boolean hasRecoveryTime() {
         return recoveryMillisByGeneration.containsKey(lostGeneration);
     }
 
-    long getRecoveryMillis(long maxGeneration) {
+    /** Returns a time that follows every request that this shard has lost through {@code maxGeneration}. */
+    public long getRecoveryMillis(long maxGeneration) {
         Map.Entry<Long, Long> recorded = recoveryMillisByGeneration.floorEntry(maxGeneration);
         return Math.max(Generation.getStartMillis(maxGeneration), recorded == null ? 0 : recorded.getValue());
     }
@@ -74,7 +76,8 @@ final class GenerationHistory {
         return lostGeneration;
     }
 
-    List<Long> listLostGenerations() {
+    /** Returns every generation at whose start this shard may have lost history. */
+    public List<Long> listLostGenerations() {
         return List.copyOf(survivingOffsetByGeneration.keySet());
     }
 

@@ -21,7 +21,6 @@ import io.fencelog.protocol.ReplicatedFormat;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.raft.InvariantViolationError;
-import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.messages.Outbox;
 import io.fencelog.replica.messages.ShardMessages;
 import io.fencelog.storage.keys.KeyLookup;
@@ -31,7 +30,6 @@ import java.io.InputStream;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that the committed log of one shard determines, as a list of {@link StateSection}s. Two replicas at one index have equal states. */
@@ -44,7 +42,7 @@ public final class ShardState {
         // Links the lambdas of snapshot() during start-up. Otherwise the first snapshot stalls the event loop for 5 ms.
         ShardState state = new ShardState(0, 1, new LogStateMachine());
         state.snapshot();
-        state.commandTable.checkRules();
+        state.sections.createCommandTable().checkRules();
         // Likewise for the derivation of the command layouts.
         CommandType.ofId(CommandCursor.BATCH_TYPE);
     }
@@ -70,21 +68,11 @@ public final class ShardState {
     private final RecordApplier recordApplier;
     private final DeadlineSection deadlines;
 
-    /** In the order of a snapshot. A new section precedes the last one, the machine, which may read to the end of the stream. */
-    private final List<StateSection> sections;
+    private final SectionList sections;
+    private final CommandDispatcher dispatcher;
+    private final SessionUsage sessionUsage;
 
-    /** The {@link #sections} in the order of the state hash. */
-    private final List<StateSection> hashedSections;
-
-    private final CommandTable commandTable;
-
-    private int lastCommandCount;
     private boolean isLent;
-
-    // The last applied entry that was decompressed, or copied out of its chunk.
-    private byte[] decompressionBuffer = new byte[0];
-    private CommandCursor decompressedCommands = new CommandCursor(decompressionBuffer);
-    private long decompressedIndex = -1;
 
     /** Creates the state of an empty log. {@link StateMachine#initialize} must have been called. */
     public ShardState(int shard, int shardCount, StateMachine machine) {
@@ -107,7 +95,8 @@ public final class ShardState {
         StateSection messageSection = new MessageSection(messages, versions, migration);
         StateSection generationSection = new GenerationSection(generations, position, retention, outbox, recovery);
         StateSection machineVersionSection = new MachineVersionSection(machineVersions, versions, position);
-        sections = List.of(
+        // A new section precedes the last one, the machine, which may read to the end of a snapshot.
+        List<StateSection> snapshotOrder = List.of(
                 versions,
                 position,
                 hashCheck,
@@ -125,7 +114,7 @@ public final class ShardState {
                 new TermSection.Leaders(terms),
                 recordApplier);
         // Formats 1 to 4 hash these first, in an order that differs from their snapshots'. This list does not grow.
-        Stream<StateSection> hashedFirst = Stream.of(
+        List<StateSection> hashedFirst = List.of(
                 position,
                 sessionSection,
                 generationSection,
@@ -135,31 +124,23 @@ public final class ShardState {
                 recovery,
                 abandoned,
                 machineVersionSection);
-        hashedSections =
-                Stream.concat(hashedFirst, sections.stream()).distinct().toList();
-        commandTable = new CommandTable(sections);
+        sections = new SectionList(versions, snapshotOrder, hashedFirst);
+        dispatcher = new CommandDispatcher(versions, position, deadlines, recordApplier, sections.createCommandTable());
+        sessionUsage = new SessionUsage(sessions, grants, shardCount);
     }
 
     /** Reverses {@link #snapshot}, on any thread. Throws {@link IllegalStateException} for an unsupported version. */
     public static ShardState restore(int shard, int shardCount, StateMachine freshMachine, InputStream stream)
             throws IOException {
         ShardState state = new ShardState(shard, shardCount, freshMachine);
-        DataInputStream input = new DataInputStream(stream);
-        for (StateSection section : state.sections) {
-            // The first section restores the format version.
-            if (section.existsIn(state.getFormatVersion())) {
-                section.restore(input);
-            }
-        }
+        state.sections.restore(new DataInputStream(stream));
         return state;
     }
 
     /** Returns a frozen view of the whole state. */
     public StateMachine.Snapshot snapshot() {
-        return StateMachine.Snapshot.concat(sections.stream()
-                .filter(section -> section.existsIn(getFormatVersion()))
-                .map(StateSection::snapshot)
-                .toArray(StateMachine.Snapshot[]::new));
+        checkNotLent();
+        return sections.snapshot();
     }
 
     /**
@@ -171,30 +152,9 @@ public final class ShardState {
      *     unsupported; the state is then undefined, and the caller must halt the shard
      */
     public AppliedEntry apply(LogEntry entry, @Nullable List<@Nullable Reply> replies) {
+        checkNotLent();
         retention.beginEntry(entry.index());
-        CommandCursor commands = new CommandCursor(entry, decompressionBuffer);
-        if (commands.getData() != entry.array()) {
-            decompressionBuffer = commands.getData();
-            decompressedCommands = commands.copyRemaining();
-            decompressedIndex = entry.index();
-        }
-        recordApplier.beginEntry(entry, commands);
-        for (lastCommandCount = 0; commands.next(); lastCommandCount++) {
-            position.advanceTime(commands.getTimestampMillis());
-            if (hasMessages() && MessageCommands.isMessageCommand(commands)) {
-                recordApplier.applyMessageCommand(commands);
-            } else if (commands.getType() == CommandCursor.BATCH_TYPE) {
-                deadlines.checkDeadline();
-                recordApplier.applyAppend(commands, replies);
-            } else {
-                Command command = CommandType.ofId(commands.getType())
-                        .decodeBody(commands.getData(), commands.getBodyIndex(), commands.getBodyLength());
-                Reply reply = applyControl(command, entry);
-                if (replies != null) {
-                    replies.add(reply);
-                }
-            }
-        }
+        dispatcher.applyCommands(entry, replies);
         // Completes the hash of the results, which the entry's term records.
         AppliedEntry applied = recordApplier.finishEntry(entry);
         recordLastEntry(entry.index(), entry.term());
@@ -225,22 +185,9 @@ public final class ShardState {
         return generations.getLostGeneration();
     }
 
-    /** Returns every {@link #getLostGeneration} of this shard's history. */
-    public List<Long> listLostGenerations() {
+    public GenerationHistory getGenerations() {
         checkNotLent();
-        return generations.listLostGenerations();
-    }
-
-    /** Returns whether {@link Command.RecordRecoveryTime} is applied for {@link #getLostGeneration}. */
-    public boolean hasRecoveryTime() {
-        checkNotLent();
-        return generations.hasRecoveryTime();
-    }
-
-    /** Returns a time that follows every request that this shard has lost through {@code maxGeneration}. */
-    public long getRecoveryMillis(long maxGeneration) {
-        checkNotLent();
-        return generations.getRecoveryMillis(maxGeneration);
+        return generations;
     }
 
     /** Returns the time of the latest loss of keys, or 0. A skipped destination counts as one, also if it was only unreachable. */
@@ -250,7 +197,7 @@ public final class ShardState {
     }
 
     public long getLatestRecoveryMillis() {
-        return getRecoveryMillis(getLostGeneration());
+        return generations.getRecoveryMillis(getLostGeneration());
     }
 
     public RecoveryStage getRecoveryStage() {
@@ -295,28 +242,8 @@ public final class ShardState {
                 : sessions.getLatestEpoch(clientId);
     }
 
-    public ClientIdCounts getClientIdCounts() {
-        return grants.getClientIdCounts();
-    }
-
-    /** Returns the heap size of the sessions and grants. */
-    public long getSessionBytes() {
-        return sessions.getHeapBytes() + grants.getHeapBytes();
-    }
-
-    /** Returns the heap for a session on every shard of each client ID whose home is this shard. */
-    public long getGrantedSessionBytes() {
-        return getClientIdCounts().getSessionBytesPerShard() * shardCount;
-    }
-
-    /** Returns the part of {@link #getGrantedSessionBytes} for the client IDs that format 4 or later has granted. */
-    public long getReservedSessionBytes() {
-        return getClientIdCounts().getReservedBytesPerShard() * shardCount;
-    }
-
-    /** Returns the part of {@link #getSessionBytes} that holds the latest session of each client ID. */
-    public long getLatestSessionBytes() {
-        return sessions.getLatestHeapBytes();
+    public SessionUsage getSessionUsage() {
+        return sessionUsage;
     }
 
     /** See {@link StateMachine#getHeapBytes}. */
@@ -452,7 +379,7 @@ public final class ShardState {
 
     /** Returns the number of commands in the entry that was applied last. */
     public int getLastCommandCount() {
-        return lastCommandCount;
+        return dispatcher.getLastCommandCount();
     }
 
     /** Returns the size of the messages that the last entry sent. */
@@ -477,13 +404,8 @@ public final class ShardState {
 
     /** Returns a hash of the results, sessions, grants, checkpoints and machine. It scans no table. */
     public long getStateHash() {
-        long hash = 0;
-        for (StateSection section : hashedSections) {
-            if (section.existsIn(getFormatVersion())) {
-                hash = section.extendHash(hash);
-            }
-        }
-        return hash;
+        checkNotLent();
+        return sections.computeHash();
     }
 
     public HashCheck getHashCheck() {
@@ -501,10 +423,7 @@ public final class ShardState {
 
     /** Returns the retriable refusal of a command for which {@link #supports} is false. */
     public Reply.Failure createUnsupportedFailure(CommandType type) {
-        return new Reply.Failure(
-                ErrorCode.UNAVAILABLE,
-                "command=%s needs formatVersion=%d, but the shard has formatVersion=%d until all its replicas are upgraded"
-                        .formatted(type, type.getMinFormatVersion(), getFormatVersion()));
+        return dispatcher.createUnsupportedFailure(type);
     }
 
     public int getFormatVersion() {
@@ -518,7 +437,7 @@ public final class ShardState {
 
     /** Returns a cursor over an applied entry, valid until the next {@link #apply}. The latest is not decompressed again. */
     CommandCursor openCommands(LogEntry entry) {
-        return entry.index() == decompressedIndex ? decompressedCommands.copyRemaining() : new CommandCursor(entry);
+        return dispatcher.openCommands(entry);
     }
 
     /** Returns whether this state has committed every session's request in {@code applied}. It cannot tell for keys and messages. */
@@ -553,21 +472,8 @@ public final class ShardState {
                 : sessions.findCommitted(session, firstSequence, count);
     }
 
-    private @Nullable Reply applyControl(Command command, LogEntry entry) {
-        if (!supports(command.getType())) {
-            return createUnsupportedFailure(command.getType());
-        }
-        try {
-            command.checkFields();
-        } catch (IllegalArgumentException invalid) {
-            // An exception here would halt every replica, and again after each restart.
-            return new Reply.Failure(ErrorCode.INVALID_REQUEST, String.valueOf(invalid.getMessage()));
-        }
-        return commandTable.apply(command, entry);
-    }
-
     private void notifySections(int previousFormatVersion, int previousMachineVersion) {
-        sections.forEach(section -> section.onVersionsRaised(previousFormatVersion, previousMachineVersion));
+        sections.onVersionsRaised(previousFormatVersion, previousMachineVersion);
     }
 
     private void checkNotLent() {
