@@ -283,6 +283,22 @@ class KeyFilterTest extends KeyStorageTestBase {
     }
 
     @Test
+    void delayedSearchFindsItsKeyAlthoughItsMemoryFilterWasReplaced() {
+        storeKeys(0, 3000);
+        List<KeyLookup> lookups = new ArrayList<>();
+        node.areKeyReadersPaused = true;
+        IntStream.range(0, 3000).forEach(ordinal -> getIndex().lookUpKey(createRandomId(ordinal), lookups::add));
+        storeKeys(3000, 9000);
+        assertThat(lookups).isEmpty();
+
+        node.areKeyReadersPaused = false;
+        node.runUntil(() -> lookups.size() == 3000);
+
+        assertThat(lookups).hasOnlyElementsOfType(KeyLookup.Settled.class);
+        assertKeys(9000);
+    }
+
+    @Test
     void deletedReplicaLeavesNoFilter() {
         storeKeys(0, 3000);
         addKeys(3000, 4500);

@@ -56,6 +56,8 @@ final class StorageFixture implements TimeSource {
     /** With 0, the reader searches the key index. */
     int keyReaderCount;
 
+    boolean areKeyReadersPaused;
+
     private final List<Queue<Runnable>> queues = new ArrayList<>();
     private long nowMillis;
 
@@ -319,7 +321,8 @@ final class StorageFixture implements TimeSource {
 
     /** {@code executorIndex} is a position in {@link StorageExecutors}. */
     boolean runTask(int executorIndex) {
-        Runnable task = queues.get(executorIndex).poll();
+        boolean isPaused = areKeyReadersPaused && executorIndex >= queues.size() - keyReaderCount;
+        Runnable task = isPaused ? null : queues.get(executorIndex).poll();
         if (task != null) {
             task.run();
         }

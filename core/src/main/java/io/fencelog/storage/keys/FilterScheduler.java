@@ -65,7 +65,8 @@ final class FilterScheduler {
             return false;
         }
         active = runs;
-        submitStep(runs, job);
+        // The job may clear the memory of a replaced filter, which an earlier search still tests.
+        node.searcher.runAfterSearches(() -> submitStep(runs, job));
         return true;
     }
 

@@ -187,7 +187,6 @@ public final class KeyIndex {
         byte[] id = node.lookupId;
         KeyEntries.putId(id, 0, timeMillis, highBits, lowBits);
         SearchView view = runs.getSearchView();
-        boolean passesMemoryFilter = view.passesMemoryFilter(id);
         KeyLookup verdict = tables.findVerdict(id);
         if (verdict != null) {
             return verdict;
@@ -199,10 +198,10 @@ public final class KeyIndex {
         } else if (!isRestored && view.lacksKeys) {
             fallback = KeyLookup.Missing.UNKNOWN;
         }
-        if (!view.needsRead(timeMillis, passesMemoryFilter)) {
+        if (!view.needsRead(id)) {
             return fallback;
         }
-        node.searcher.addSearch(new RunSearch(view, id.clone(), passesMemoryFilter, fallback, listener, tag));
+        node.searcher.addSearch(new RunSearch(view, id.clone(), fallback, listener, tag));
         return null;
     }
 
@@ -210,7 +209,7 @@ public final class KeyIndex {
     public void prefetchKeys(@Nullable KeyId[] ids) {
         SearchView view = runs.getSearchView();
         for (KeyId id : ids) {
-            prefetchedSum += id == null ? 0 : view.prefetchBlock(id.highBits());
+            prefetchedSum += id == null ? 0 : view.prefetchBlock(id);
         }
         for (KeyId id : ids) {
             if (id != null) {
@@ -293,7 +292,7 @@ public final class KeyIndex {
     }
 
     public boolean hasAbandonedKeys() {
-        return hasAbandonedKeysBefore(Long.MAX_VALUE);
+        return runs.getSearchView().lacksKeys;
     }
 
     /** Returns whether a run that starts below {@code endOrdinal} has abandoned keys. */

@@ -26,6 +26,8 @@ final class KeyReaders {
 
     private static final int MAX_SLOW_SCORE = 3 * SLOW_SEARCH_SCORE;
 
+    private static final long NOT_TIMED = Long.MIN_VALUE;
+
     private final StorageContext context;
     private final SearchFiles files;
     private final Consumer<SearchBatch> completionListener;
@@ -73,10 +75,11 @@ final class KeyReaders {
     }
 
     private void runBatches(Reader reader, @Nullable SearchBatch sharedBatch) throws IOException {
-        for (SearchBatch batch = sharedBatch == null ? batches.poll() : sharedBatch;
-                batch != null;
-                batch = batches.poll()) {
-            runSearches(reader, batch);
+        if (sharedBatch != null) {
+            runSearches(reader, sharedBatch, false);
+        }
+        for (SearchBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            runSearches(reader, batch, true);
         }
         reader.isBusy.set(false);
         busyCount.decrementAndGet();
@@ -86,22 +89,37 @@ final class KeyReaders {
         }
     }
 
-    private void runSearches(Reader reader, SearchBatch batch) throws IOException {
+    /**
+     * Only the reader that began a batch times its searches, from the second on. A thread that has just woken up is slow too, so
+     * timing it would make each wake-up cause the next.
+     */
+    private void runSearches(Reader reader, SearchBatch batch, boolean isOwner) throws IOException {
+        long previousNanos = NOT_TIMED;
         for (RunSearch search = batch.claimSearch(); search != null; search = batch.claimSearch()) {
-            int score = slowScore;
-            if (score > SLOW_SEARCH_SCORE && batch.hasUnclaimedSearches()) {
+            if (slowScore > SLOW_SEARCH_SCORE && batch.hasUnclaimedSearches()) {
                 wakeReader(batch);
+                previousNanos = previousNanos == NOT_TIMED ? NOT_TIMED : context.time.getMonotonicNanos();
             }
-            long startNanos = context.time.getMonotonicNanos();
             search.findAnswer(files, reader.page);
-            if (context.time.getMonotonicNanos() - startNanos >= MIN_DEVICE_READ_NANOS) {
-                slowScore = Math.min(MAX_SLOW_SCORE, slowScore + SLOW_SEARCH_SCORE);
-            } else if (score > 0) {
-                slowScore = score - 1;
+            if (isOwner) {
+                long nowNanos = context.time.getMonotonicNanos();
+                if (previousNanos != NOT_TIMED) {
+                    recordSearchTime(nowNanos - previousNanos);
+                }
+                previousNanos = nowNanos;
             }
             if (batch.finishSearch()) {
                 reader.runner.postCompletion(() -> completionListener.accept(batch));
             }
+        }
+    }
+
+    private void recordSearchTime(long searchNanos) {
+        int score = slowScore;
+        if (searchNanos >= MIN_DEVICE_READ_NANOS) {
+            slowScore = Math.min(MAX_SLOW_SCORE, score + SLOW_SEARCH_SCORE);
+        } else if (score > 0) {
+            slowScore = score - 1;
         }
     }
 }

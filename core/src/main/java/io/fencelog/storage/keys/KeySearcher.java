@@ -42,12 +42,16 @@ final class KeySearcher {
 
     /** Closes a file that no later search uses, and then runs {@code callback}. The earlier searches end first. */
     void closeFile(FileName name, Runnable callback) {
+        runAfterSearches(() -> context.reader.execute(() -> files.closeFile(name), callback));
+    }
+
+    /** Runs {@code task} once all searches so far have ended, which may be at once. */
+    void runAfterSearches(Runnable task) {
         startSearches();
-        Runnable close = () -> context.reader.execute(() -> files.closeFile(name), callback);
         if (startedBatches.isEmpty()) {
-            close.run();
+            task.run();
         } else {
-            startedBatches.getLast().laterTasks.add(close);
+            startedBatches.getLast().laterTasks.add(task);
         }
     }
 

@@ -5,7 +5,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One Bloom filter over the recent runs of a replica, outside the heap. The snapshot writer adds keys while the event loop tests
+ * One Bloom filter over the recent runs of a replica, outside the heap. The snapshot writer adds keys while the event loop and the key readers test
  * others. That needs no lock: bits are only set, and a run counts as added only after the writer's completion has reached the loop.
  */
 final class MemoryFilter {

@@ -9,23 +9,15 @@ import java.nio.ByteBuffer;
 final class RunSearch {
     private final SearchView view;
     private final byte[] id;
-    private final boolean passesMemoryFilter;
     private final long horizonMillis;
     private final KeyLookup.Listener listener;
     private final int tag;
     private KeyLookup answer;
 
     /** {@code listener} receives {@code fallback} if every page that the search needs is intact, and none has the key. Event loop only. */
-    RunSearch(
-            SearchView view,
-            byte[] id,
-            boolean passesMemoryFilter,
-            KeyLookup fallback,
-            KeyLookup.Listener listener,
-            int tag) {
+    RunSearch(SearchView view, byte[] id, KeyLookup fallback, KeyLookup.Listener listener, int tag) {
         this.view = view;
         this.id = id;
-        this.passesMemoryFilter = passesMemoryFilter;
         this.listener = listener;
         this.tag = tag;
         horizonMillis = view.owner.horizonMillis;
@@ -34,6 +26,7 @@ final class RunSearch {
 
     /** Searches the newest run first, so the highest ordinal of a key decides. {@code page} is a buffer of one page. Blocks. */
     void findAnswer(SearchFiles files, ByteBuffer page) throws IOException {
+        boolean passesMemoryFilter = view.passesMemoryFilter(id);
         int tagMask = testDiskFilter(files, page);
         if (tagMask == 0 && !passesMemoryFilter && !view.hasUncoveredRuns) {
             return;

@@ -1,5 +1,6 @@
 package io.fencelog.storage.keys;
 
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,7 @@ final class SearchView {
     /** Keys with a lower time may have been dropped. */
     final long horizonMillis;
 
-    /** Null if it covers no run. Event loop only. */
+    /** Null if it covers no run. A later filter may reuse its memory, but only after the searches with this view. */
     private final @Nullable MemoryFilter memoryFilter;
 
     /** These two summarize {@link #isCandidate} for a key that fails the memory filter. */
@@ -51,20 +52,24 @@ final class SearchView {
                 targets.stream().mapToLong(this::getMaxTimeOutsideMemory).max().orElse(KeyTimes.NO_TIME);
     }
 
-    /** Event loop only. */
     boolean passesMemoryFilter(byte[] id) {
         return memoryFilter != null && memoryFilter.mayContain(id);
     }
 
-    /** See {@link MemoryFilter#prefetchBlock}. Event loop only. */
-    int prefetchBlock(long highBits) {
-        return memoryFilter == null ? 0 : memoryFilter.prefetchBlock(highBits);
+    /** Loads the block that {@link #needsRead} will test, if any, and returns an arbitrary number. */
+    int prefetchBlock(KeyId id) {
+        return memoryFilter == null || alwaysNeedsRead(id.timeMillis()) ? 0 : memoryFilter.prefetchBlock(id.highBits());
     }
 
     /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
-    boolean needsRead(long timeMillis, boolean passesMemoryFilter) {
+    boolean needsRead(byte[] id) {
+        long timeMillis = KeyEntries.getTimeMillis(id, 0);
+        if (alwaysNeedsRead(timeMillis)) {
+            return true;
+        }
+        boolean passesMemoryFilter = passesMemoryFilter(id);
         if (!passesMemoryFilter && timeMillis == KeyTimes.NO_TIME) {
-            return hasUntimedKeysOutsideMemory;
+            return false;
         }
         return (passesMemoryFilter || timeMillis <= maxTimeOutsideMemoryMillis)
                 && targets.stream()
@@ -80,6 +85,11 @@ final class SearchView {
                         || (passesDiskFilter
                                 && target.coverage.usesDisk()
                                 && timeMillis <= getMaxTimeOutsideMemory(target)));
+    }
+
+    /** The key reader then tests the memory filter, which spares the event loop a cache miss. */
+    private boolean alwaysNeedsRead(long timeMillis) {
+        return timeMillis == KeyTimes.NO_TIME && hasUntimedKeysOutsideMemory;
     }
 
     private long getMaxTimeOutsideMemory(Target target) {
