@@ -1,6 +1,8 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.RaftMessage;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -22,16 +24,20 @@ final class DelegatedCommit {
     private long announcedIndex;
 
     private long requestMillis;
+    private int leaderId;
 
     DelegatedCommit(ShardContext context) {
         this.context = context;
     }
 
-    void onRequest(RaftMessage.CommitRequest received) {
-        if (request == null || !request.followerIds().equals(received.followerIds())) {
+    void onRequest(int senderId, RaftMessage.CommitRequest received) {
+        if (request == null
+                || request.nearCount() != received.nearCount()
+                || !request.followerIds().equals(received.followerIds())) {
             announcedIndex = 0;
         }
         request = received;
+        leaderId = senderId;
         requestMillis = context.getNowMillis();
     }
 
@@ -50,7 +56,7 @@ final class DelegatedCommit {
             announcedIndex = storedIndex;
             RaftMessage notice =
                     new RaftMessage.StoredNotice(context.shard(), request.term(), request.leaderBootId(), storedIndex);
-            for (int nodeId : request.followerIds()) {
+            for (int nodeId : selectReceivers(request)) {
                 if (nodeId != context.getNodeId()) {
                     context.send(nodeId, notice);
                 }
@@ -64,6 +70,30 @@ final class DelegatedCommit {
                 log.commitThrough(index);
             }
         }
+    }
+
+    /**
+     * Returns the followers to which a notice is no detour, possibly with this one. A notice from the leader's region, or within another, arrives with
+     * the request. Any other takes as long as an acknowledgement, and is sent only if those cannot complete a majority.
+     */
+    private List<Integer> selectReceivers(RaftMessage.CommitRequest request) {
+        List<Integer> followerIds = request.followerIds();
+        if (!request.hasSpareFollowers()) {
+            return followerIds;
+        }
+        List<Integer> distantIds = followerIds.subList(request.nearCount(), followerIds.size());
+        if (!distantIds.contains(context.getNodeId())) {
+            return distantIds;
+        }
+        Peers peers = context.getPeers();
+        double leaderRoundTripMillis = peers.getMinRoundTripMillis(leaderId);
+        List<Integer> regionIds = new ArrayList<>(distantIds.size());
+        for (int nodeId : distantIds) {
+            if (nodeId == context.getNodeId() || 2 * peers.getMinRoundTripMillis(nodeId) < leaderRoundTripMillis) {
+                regionIds.add(nodeId);
+            }
+        }
+        return request.nearCount() + regionIds.size() >= request.requiredCount() ? regionIds : distantIds;
     }
 
     /** Returns the highest index that this replica has fsynced, and enough other followers of {@code request} to reach its count. */

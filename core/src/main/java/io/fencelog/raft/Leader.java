@@ -103,18 +103,21 @@ public final class Leader implements Role, Leadership {
     }
 
     /**
-     * Lets the voters that keep up commit what this replica has fsynced, once a majority has. Returns their IDs. Returns none, and sends nothing,
-     * if they are too few, or if a membership change is due or uncommitted.
+     * Lets the voters that keep up commit what this replica has fsynced, once a majority has. Returns those that learn of it without this
+     * leader. Returns none, and sends nothing, if they are too few, or if a membership change is due or uncommitted.
      */
     public List<Integer> delegateCommit() {
         List<Integer> followerIds = new ArrayList<>(voters.length);
         int requiredCount = log.getMembership().getMajority();
+        int nearCount = 0;
+        long majorityRoundTripMillis = -getMajorityValue(0, follower -> -getMinRoundTripMillis(follower));
         for (Progress voter : voters) {
             if (voter == null) {
                 requiredCount--;
             } else if (voter.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex.getIndex())
                     && context.getPeers().isAlive(voter.nodeId)) {
-                followerIds.add(voter.nodeId);
+                boolean isNear = 2 * getMinRoundTripMillis(voter) < majorityRoundTripMillis;
+                followerIds.add(isNear ? nearCount++ : followerIds.size(), voter.nodeId);
             }
         }
         if (context.getNowMillis() < nextDelegationMillis
@@ -123,10 +126,10 @@ public final class Leader implements Role, Leadership {
             return List.of();
         }
         delegatedIndex = log.getDurableIndex();
-        RaftMessage request = new RaftMessage.CommitRequest(
-                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, requiredCount, followerIds);
+        RaftMessage.CommitRequest request = new RaftMessage.CommitRequest(
+                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, requiredCount, nearCount, followerIds);
         followerIds.forEach(nodeId -> context.send(nodeId, request));
-        return followerIds;
+        return request.hasSpareFollowers() ? followerIds.subList(nearCount, followerIds.size()) : followerIds;
     }
 
     /** Returns the index through which followers may commit without this leader, or 0. */
@@ -362,6 +365,10 @@ public final class Leader implements Role, Leadership {
             transferTarget = null;
             nextTransferMillis += nowMillis - transferDeadlineMillis;
         }
+    }
+
+    private long getMinRoundTripMillis(Progress follower) {
+        return (long) context.getPeers().getMinRoundTripMillis(follower.nodeId);
     }
 
     private void confirmReadRound() {

@@ -73,7 +73,7 @@ public final class Raft {
             onCommitNotice(senderId, currentTerm, check.commitIndex());
         } else if (message instanceof RaftMessage.CommitRequest request) {
             if (currentTerm && roles.getRole() instanceof Follower follower && follower.getLeaderId() == senderId) {
-                follower.getDelegatedCommit().onRequest(request);
+                follower.getDelegatedCommit().onRequest(senderId, request);
             }
         } else if (message instanceof RaftMessage.StoredNotice notice) {
             if (currentTerm && roles.getRole() instanceof Follower follower) {

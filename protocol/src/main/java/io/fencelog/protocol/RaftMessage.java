@@ -51,10 +51,17 @@ public sealed interface RaftMessage extends PeerMessage {
     /**
      * Tells a follower that the leader has fsynced its log through {@code index}, and that it is a majority together with any {@code requiredCount} of
      * {@code followerIds}. Those exchange {@link StoredNotice}s, commit what that many of them have fsynced, and then answer as to a {@link ResultQuery}.
+     *
+     * @param nearCount how many of the first {@code followerIds} are in the leader's region; it decides only who gets a notice
      */
     record CommitRequest(
-            int shard, long term, long leaderBootId, long index, int requiredCount, List<Integer> followerIds)
-            implements Row {}
+            int shard, long term, long leaderBootId, long index, int requiredCount, int nearCount, List<Integer> followerIds)
+            implements Row {
+        /** Returns whether a majority remains without any two of the followers. Only then are some notices omitted. */
+        public boolean hasSpareFollowers() {
+            return followerIds.size() >= requiredCount + 2;
+        }
+    }
 
     /** Tells another follower of a {@link CommitRequest} that the sender has recovered, and has fsynced that leader's log through {@code index}. */
     record StoredNotice(int shard, long term, long leaderBootId, long index) implements Row {}

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *                int8 rejoinRequested, int8 historyComplete
  * ResultQuery:   int64 index
  * ResultReport:  int64 index, int64 resultsHash, int32 backlogMillis, int8 copied
- * CommitRequest: int64 leaderBootId, int64 index, int32 requiredCount, int32 followerCount; per follower: int32 nodeId
+ * CommitRequest: int64 leaderBootId, int64 index, int32 requiredCount, int32 nearCount, int32 followerCount; per follower: int32 nodeId
  * StoredNotice:  int64 leaderBootId, int64 index
  * QueryCheck:    int64 commitIndex, int64 index, int64 checkId, int64 answerHash, int8 recovery, int32 queryCount; per query: int32 length, data
  * QueryReport:   int64 checkTerm, int64 checkId, int64 index, int64 answerHash, int8 copied, int32 length, answer
@@ -114,6 +114,7 @@ final class BundleCodec {
             buffer.putLong(request.leaderBootId())
                     .putLong(request.index())
                     .putInt(request.requiredCount())
+                    .putInt(request.nearCount())
                     .putInt(request.followerIds().size());
             reserveBytes(request.followerIds().size() * Integer.BYTES);
             request.followerIds().forEach(buffer::putInt);
@@ -179,6 +180,7 @@ final class BundleCodec {
                         bytes.getLong(),
                         bytes.getLong(),
                         bytes.getLong(),
+                        bytes.getInt(),
                         bytes.getInt(),
                         decodeNodeIds(bytes));
             case STORED_NOTICE ->
