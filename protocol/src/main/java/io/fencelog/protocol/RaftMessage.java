@@ -55,7 +55,13 @@ public sealed interface RaftMessage extends PeerMessage {
      * @param nearCount how many of the first {@code followerIds} are in the leader's region; it decides only who gets a notice
      */
     record CommitRequest(
-            int shard, long term, long leaderBootId, long index, int requiredCount, int nearCount, List<Integer> followerIds)
+            int shard,
+            long term,
+            long leaderBootId,
+            long index,
+            int requiredCount,
+            int nearCount,
+            List<Integer> followerIds)
             implements Row {
         /** Returns whether a majority remains without any two of the followers. Only then are some notices omitted. */
         public boolean hasSpareFollowers() {
