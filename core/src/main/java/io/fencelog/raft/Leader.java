@@ -127,7 +127,13 @@ public final class Leader implements Role, Leadership {
         }
         delegatedIndex = log.getDurableIndex();
         RaftMessage.CommitRequest request = new RaftMessage.CommitRequest(
-                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, requiredCount, nearCount, followerIds);
+                context.shard(),
+                context.getTerm(),
+                context.bootId(),
+                delegatedIndex,
+                requiredCount,
+                nearCount,
+                followerIds);
         followerIds.forEach(nodeId -> context.send(nodeId, request));
         return request.hasSpareFollowers() ? followerIds.subList(nearCount, followerIds.size()) : followerIds;
     }

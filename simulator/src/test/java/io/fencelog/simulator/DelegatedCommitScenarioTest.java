@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 and 4, nodes 2 and 5, and node 3 are three regions, so the leader delegates its commits. */
@@ -75,13 +76,15 @@ class DelegatedCommitScenarioTest extends Scenario {
 
         hang.heal();
         events.runFor(30);
-        assertThat(listCommittedNodes()).containsExactly(2, 4);
+        assertThat(listCommittedNodes()).containsExactly(2);
     }
 
-    @Test
-    void fiveVotersNeedTwoFollowersWhicheverTheyAre() {
+    /** The first node of {@code hungIds} recovers, and completes a majority with the leader and the one follower that is not listed. */
+    @ParameterizedTest
+    @CsvSource({"4 2 5, 3", "4 3 5, 2", "3 2 5, 3", "5 3 4, 2 5"})
+    void fiveVotersNeedTwoFollowersOfWhichOneSharesARegion(String hungIds, String expectedIds) {
         dropAcknowledgements();
-        List<ActiveFault> hangs = Stream.of(5, 2, 4)
+        List<ActiveFault> hangs = parseNodeIds(hungIds).stream()
                 .map(nodeId -> cluster.getNode(nodeId).getProcess().hangDisk())
                 .toList();
         var unused = sendAppend(1, 1);
@@ -91,8 +94,52 @@ class DelegatedCommitScenarioTest extends Scenario {
         hangs.get(0).heal();
         events.runFor(30);
 
-        assertThat(listCommittedNodes()).containsExactly(3, 5);
+        assertThat(listCommittedNodes()).isEqualTo(parseNodeIds(expectedIds));
         hangs.subList(1, 3).forEach(ActiveFault::heal);
+    }
+
+    /** Followers of two distant regions exchange no notices, so they learn of this commit from the leader. */
+    @Test
+    void majorityOfThreeRegionsIsAnsweredAfterATimeout() {
+        List<ActiveFault> hangs = Stream.of(2, 4)
+                .map(nodeId -> cluster.getNode(nodeId).getProcess().hangDisk())
+                .toList();
+        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        events.runFor(6 * ROUND_TRIP_MILLIS);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Applied.class::isInstance);
+        hangs.forEach(ActiveFault::heal);
+    }
+
+    /** A notice is written as its sender's ID and its receiver's. */
+    @ParameterizedTest
+    @CsvSource({"'', 25 42 43 45 52", "3, 24 25 42 45 52 54", "2 5, 34 43"})
+    void noticesTakeNoDetourUnlessFollowersAreScarce(String crashedIds, String expectedNotices) {
+        crashNodes(parseNodeIds(crashedIds));
+        // Outlasts the failure timeout.
+        events.runFor(400);
+        List<Integer> notices = new ArrayList<>();
+        ActiveFault observer = network.observePackets((packet, delivery) -> {
+            if (packet.message() instanceof RaftMessage.StoredNotice notice && notice.shard() == SHARD) {
+                notices.add(10 * packet.senderId() + packet.receiverId());
+            }
+        });
+        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        events.runFor(ROUND_TRIP_MILLIS + 8);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Applied.class::isInstance);
+        assertThat(notices).containsExactlyInAnyOrderElementsOf(parseNodeIds(expectedNotices));
+        observer.heal();
+    }
+
+    @Test
+    void leadersNeighborConfirmsWhenOnlyOneDistantFollowerDoes() {
+        network.dropPackets(packet -> packet.message() instanceof RaftMessage.ResultReport
+                && (packet.senderId() == 2 || packet.senderId() == 5));
+        CompletableFuture<Reply> reply = sendAppend(1, 1);
+        events.runFor(ROUND_TRIP_MILLIS + 10);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Applied.class::isInstance);
     }
 
     @Test
@@ -156,7 +203,7 @@ class DelegatedCommitScenarioTest extends Scenario {
                 && (packet.receiverId() == 3 || packet.receiverId() == 5));
         CompletableFuture<Reply> reply = sendAppend(1, 1);
         events.runFor(30);
-        assertThat(listCommittedNodes()).containsExactly(2, 4);
+        assertThat(listCommittedNodes()).containsExactly(2);
         assertThat(reply).isNotDone();
 
         crashNodes(List.of(1));
@@ -225,7 +272,7 @@ class DelegatedCommitScenarioTest extends Scenario {
         ActiveFault loss = dropAcknowledgements();
         depositIntoQueriedAccount(1);
         events.runFor(30);
-        assertThat(listCommittedNodes()).containsExactly(2, 3, 4, 5);
+        assertThat(listCommittedNodes()).containsExactly(2, 3, 5);
 
         CompletableFuture<Reply> reply = sendQuery();
         events.runFor(80);
@@ -234,6 +281,12 @@ class DelegatedCommitScenarioTest extends Scenario {
         assertThat(reply).isNotDone();
         loss.heal();
         assertThat(awaitReply(reply)).isInstanceOf(Reply.Value.class);
+    }
+
+    private static List<Integer> parseNodeIds(String text) {
+        return text.isEmpty()
+                ? List.of()
+                : Stream.of(text.split(" ", -1)).map(Integer::valueOf).toList();
     }
 
     private ActiveFault dropAcknowledgements() {
@@ -246,7 +299,7 @@ class DelegatedCommitScenarioTest extends Scenario {
                 .onMessage(
                         1,
                         new RaftMessage.CommitRequest(
-                                SHARD, getReplica(1).getTerm(), leaderBootId, index, 2, List.of(4, 2)));
+                                SHARD, getReplica(1).getTerm(), leaderBootId, index, 2, 1, List.of(4, 2)));
     }
 
     private void sendNotice(int nodeId, long index, long leaderBootId) {
