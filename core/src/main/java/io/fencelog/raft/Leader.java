@@ -161,6 +161,11 @@ public final class Leader implements Role, Leadership {
         return context.getMajorityRoundTripMillis();
     }
 
+    /** Returns the round trip within which a majority answers without congestion. It counts failed voters too. */
+    public long getMajorityBaseRoundTripMillis() {
+        return -getMajorityValue(0, follower -> -(long) context.getPeers().getBaseRoundTripMillis(follower.nodeId));
+    }
+
     public long getConfirmedReadRound() {
         return confirmedReadRound;
     }

@@ -28,6 +28,9 @@ public interface Peers {
     /** Returns the shortest recent round trip with {@code nodeId}, which is mostly distance. */
     double getMinRoundTripMillis(int nodeId);
 
+    /** As {@link #getMinRoundTripMillis}, over about a minute, so that congestion does not raise it. */
+    double getBaseRoundTripMillis(int nodeId);
+
     /** Returns the highest disk position that {@code nodeId} ever reported. */
     long getObservedDiskPosition(int nodeId);
 

@@ -1,6 +1,7 @@
 package io.fencelog.replica;
 
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.raft.Leader;
 import io.fencelog.raft.RaftLog;
 import java.util.concurrent.TimeUnit;
 
@@ -17,6 +18,9 @@ final class EntryPacer {
     /** A command waits for at most this fraction of a commit. */
     private static final int INTERVALS_PER_COMMIT = 4;
 
+    /** About ten transfers. With smaller entries, a node has the processor time for twice their packets. */
+    private static final int SMALL_ENTRY_BYTES = 2 << 10;
+
     /** Keeps a stall from delaying the commands after it. */
     private static final long MAX_COMMIT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
@@ -26,7 +30,9 @@ final class EntryPacer {
     private final TimeSource time;
     private final RaftLog log;
 
+    private final Leader leader;
     private long commitNanos;
+    private long intervalNanos = 1;
     private long nextStartNanos;
     private boolean isHolding;
 
@@ -34,8 +40,10 @@ final class EntryPacer {
     private long timedIndex;
 
     private long timedSinceNanos;
+    private long timedBytes;
 
-    EntryPacer(TimeSource time, RaftLog log) {
+    EntryPacer(TimeSource time, RaftLog log, Leader leader) {
+        this.leader = leader;
         this.time = time;
         this.log = log;
     }
@@ -45,7 +53,6 @@ final class EntryPacer {
         isHolding = false;
         if (log.getLastIndex() - log.getCommitIndex() >= MIN_UNCOMMITTED_ENTRIES) {
             long nowNanos = time.getMonotonicNanos();
-            long intervalNanos = Long.highestOneBit(commitNanos / INTERVALS_PER_COMMIT + 1);
             isHolding = nowNanos < nextStartNanos;
             if (!isHolding) {
                 nextStartNanos = (nowNanos / intervalNanos + 1) * intervalNanos;
@@ -62,11 +69,22 @@ final class EntryPacer {
         if (timedIndex != 0 && timedIndex <= log.getCommitIndex()) {
             long sampleNanos = Math.min(MAX_COMMIT_NANOS, time.getMonotonicNanos() - timedSinceNanos);
             commitNanos += (sampleNanos - commitNanos) / SMOOTHING_DIVISOR;
+            updateInterval();
             timedIndex = 0;
         }
         if (timedIndex == 0 && log.getLastIndex() > previousIndex) {
             timedIndex = log.getLastIndex();
             timedSinceNanos = time.getMonotonicNanos();
+            timedBytes = log.getBytesBetween(previousIndex, timedIndex);
+        }
+    }
+
+    /** Halves the interval while the entries are small, and a commit exceeds the round trip by so little that packets cannot be queueing. */
+    private void updateInterval() {
+        intervalNanos = Long.highestOneBit(commitNanos / INTERVALS_PER_COMMIT + 1);
+        if (timedBytes < SMALL_ENTRY_BYTES
+                && commitNanos - TimeUnit.MILLISECONDS.toNanos(leader.getMajorityBaseRoundTripMillis()) < intervalNanos) {
+            intervalNanos = Math.max(1, intervalNanos / 2);
         }
     }
 }

@@ -80,7 +80,7 @@ final class LeaderService {
         validator = new RequestValidator(
                 replica.getShard(), context.host().getMetadata().shardCount());
         proposals = new ProposalQueue(context, leader, log, state);
-        pacer = new EntryPacer(context.time(), log);
+        pacer = new EntryPacer(context.time(), log, leader);
         reads = new ReadQueue(context, applied, leader, log, confirmation.hasQueryVotes());
         CheckpointRequests checkpoints = new CheckpointRequests(applied.state, proposals, reads);
         SessionOpener opener = new SessionOpener(replica.getShard(), context.host(), proposals, replica::requestFlush);

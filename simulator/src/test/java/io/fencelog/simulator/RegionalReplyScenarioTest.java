@@ -55,24 +55,42 @@ class RegionalReplyScenarioTest extends Scenario {
     @Test
     void busyShardStartsAFewEntriesPerRoundTrip() {
         moveLeader(1);
+
+        assertThat(countEntriesUnderLoad(APPENDS_PER_MILLI)).isLessThan(LOAD_MILLIS * 2 / 3);
+    }
+
+    @Test
+    void uncongestedShardStartsTwiceAsManyEntriesWhileTheyAreSmall() {
+        // A running node takes a minute to accept a longer distance as its base.
+        crashNodes(ALL_NODE_IDS);
+        startNodes(ALL_NODE_IDS);
+        events.runFor(3000);
+        moveLeader(1);
+
+        assertThat(countEntriesUnderLoad(1)).isBetween(LOAD_MILLIS / 3L, LOAD_MILLIS * 2 / 3L);
+        assertThat(countEntriesUnderLoad(30)).isLessThan(LOAD_MILLIS / 3);
+    }
+
+    /** Also checks that each append is answered in one round trip. */
+    private long countEntriesUnderLoad(int appendsPerMilli) {
         long firstIndex = getLog(1).getLastIndex();
         List<Long> waitsMillis = new ArrayList<>();
 
-        for (int count = 0; count < LOAD_MILLIS * APPENDS_PER_MILLI; count++) {
+        for (int count = 0; count < LOAD_MILLIS * appendsPerMilli; count++) {
             long startMillis = events.getNowMillis();
             KeyedPayment payment =
                     KeyedPayment.createOrdered(simulation.context, Payment.createDeposit(simulation.context, SHARD, 0));
             var unused = sendCall(1, payment.createAppend())
                     .thenAccept(reply -> waitsMillis.add(
                             reply instanceof Reply.Failure ? Long.MAX_VALUE : events.getNowMillis() - startMillis));
-            events.runFor(count % APPENDS_PER_MILLI == 0 ? 1 : 0);
+            events.runFor(count % appendsPerMilli == 0 ? 1 : 0);
         }
         events.runFor(2 * ROUND_TRIP_MILLIS);
 
-        assertThat(getLog(1).getLastIndex() - firstIndex).isLessThan(LOAD_MILLIS * 2 / 3);
         assertThat(waitsMillis)
-                .hasSize(LOAD_MILLIS * APPENDS_PER_MILLI)
+                .hasSize(LOAD_MILLIS * appendsPerMilli)
                 .allMatch(millis -> millis < ROUND_TRIP_MILLIS * 3 / 2);
+        return getLog(1).getLastIndex() - firstIndex;
     }
 
     @Test

@@ -267,6 +267,11 @@ public final class PeerTable implements Peers {
     }
 
     @Override
+    public double getBaseRoundTripMillis(int nodeId) {
+        return getPeer(nodeId).roundTrips.getBaseMillis();
+    }
+
+    @Override
     public long getObservedDiskPosition(int nodeId) {
         return positions.getPeerPosition(nodeId);
     }
