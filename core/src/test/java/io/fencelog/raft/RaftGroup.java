@@ -280,6 +280,11 @@ final class RaftGroup {
         }
 
         @Override
+        public double getBaseRoundTripMillis(int nodeId) {
+            return 0;
+        }
+
+        @Override
         public long getObservedDiskPosition(int peerId) {
             return 0;
         }
