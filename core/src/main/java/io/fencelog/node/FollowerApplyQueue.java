@@ -37,7 +37,7 @@ final class FollowerApplyQueue {
     }
 
     void add(Replica replica) {
-        (workers != null && replica.canLendState() ? workerReplicas : loopReplicas).add(replica);
+        (workers != null && replica.getApplyDriver().canLendState() ? workerReplicas : loopReplicas).add(replica);
     }
 
     /** See {@link io.fencelog.replica.ReplicaOwner#offerToWorkers}. */
@@ -45,7 +45,7 @@ final class FollowerApplyQueue {
         long byteCount = replica.getUnappliedBytes();
         offeredBytes += byteCount;
         if (workers != null && (isLoopBusy || offeredBytes > workers.getHandOffBytes())) {
-            replica.lendState(workers);
+            replica.getApplyDriver().lendState(workers);
             queuedBytes += byteCount;
         }
     }
@@ -66,16 +66,18 @@ final class FollowerApplyQueue {
             return false;
         }
         leaderSlice.start();
-        leaderSlice.finish(applyInLeaderSlice(Replica::isAwaitedAsLeader) || applyInLeaderSlice(isPreferredFollower));
+        leaderSlice.finish(
+                applyInLeaderSlice(replica -> replica.getApplyDriver().isAwaitedAsLeader())
+                        || applyInLeaderSlice(isPreferredFollower));
         boolean canApply = false;
         for (int remaining = loopReplicas.size(); remaining > 0; remaining--) {
             Replica replica = loopReplicas.remove();
-            canApply |= !replica.isLeading() && replica.applyEntries(isOver);
+            canApply |= !replica.isLeading() && replica.getApplyDriver().applyEntries(isOver);
             addIfUnfinished(replica);
             // Like its leader, a follower that replies wait for applies one entry per iteration at least.
             if (remaining > 1
                     && isOver.getAsBoolean()
-                    && !loopReplicas.element().isAwaitedForResults()) {
+                    && !loopReplicas.element().getApplyDriver().isAwaitedForResults()) {
                 return true;
             }
         }
@@ -87,8 +89,8 @@ final class FollowerApplyQueue {
         if (workers != null) {
             for (int remaining = workerReplicas.size(); remaining > 0; remaining--) {
                 Replica replica = workerReplicas.remove();
-                if (replica.canLendState()) {
-                    replica.lendState(workers);
+                if (replica.getApplyDriver().canLendState()) {
+                    replica.getApplyDriver().lendState(workers);
                 }
                 addIfUnfinished(replica);
             }
@@ -110,7 +112,7 @@ final class FollowerApplyQueue {
         for (Replica replica : loopReplicas) {
             boolean canApply = filter.test(replica);
             while (canApply && !leaderSlice.isOver()) {
-                canApply = replica.applyEntries(leaderSlice::isOver);
+                canApply = replica.getApplyDriver().applyEntries(leaderSlice::isOver);
             }
             if (canApply) {
                 return true;
@@ -120,7 +122,7 @@ final class FollowerApplyQueue {
     }
 
     private void addIfUnfinished(Replica replica) {
-        if (!replica.tryEndApplyRequest()) {
+        if (!replica.getApplyDriver().tryEndApplyRequest()) {
             add(replica);
         }
     }

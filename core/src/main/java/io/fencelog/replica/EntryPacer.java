@@ -83,7 +83,8 @@ final class EntryPacer {
     private void updateInterval() {
         intervalNanos = Long.highestOneBit(commitNanos / INTERVALS_PER_COMMIT + 1);
         if (timedBytes < SMALL_ENTRY_BYTES
-                && commitNanos - TimeUnit.MILLISECONDS.toNanos(leader.getMajorityBaseRoundTripMillis()) < intervalNanos) {
+                && commitNanos - TimeUnit.MILLISECONDS.toNanos(leader.getMajorityBaseRoundTripMillis())
+                        < intervalNanos) {
             intervalNanos = Math.max(1, intervalNanos / 2);
         }
     }

@@ -2,7 +2,6 @@ package io.fencelog.replica;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.CatchUpMessage;
-import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.LogEntry;
@@ -20,7 +19,6 @@ import io.fencelog.raft.Raft;
 import io.fencelog.raft.RaftOwner;
 import io.fencelog.replica.confirm.Confirmation;
 import io.fencelog.replica.core.AppliedState;
-import io.fencelog.replica.core.ApplyWorkers;
 import io.fencelog.replica.core.IndexRange;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
@@ -33,40 +31,26 @@ import io.fencelog.replica.transfer.CatchUp;
 import io.fencelog.storage.ShardStore;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One shard on one node. It feeds {@link Raft}, applies what commits, and serves requests while it leads. */
+/** One shard on one node. It composes the parts of a replica, passes them its inputs, and serves requests while it leads. */
 public final class Replica extends ReplicaCore {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
-
-    /** A follower applies this much on the event loop ahead of the iteration's output, if its leader's replies wait and no worker takes it. */
-    private static final int MAX_IMMEDIATE_APPLY_BYTES = 16 << 10;
 
     private final ReplicaOwner owner;
     private final UncommittedRecordCounter uncommitted;
     private final CatchUp catchUp;
     private final Confirmation confirmation;
+    private final ApplyDriver applyDriver;
+    private final ReplicaFlusher flusher;
 
     private @Nullable LeaderService service;
     private int reportedLeaderId = NodeInfo.NO_NODE;
     private long reportedTerm;
-    private @Nullable Runnable sendListener;
     private boolean tickRequested;
-    private boolean flushRequested;
-    private boolean applyRequested;
-    private boolean hasInputSinceReplication;
-    private boolean writesPending;
-
-    /** When a replica needs its next flush. */
-    public enum NextFlush {
-        NOW,
-        NEXT_ITERATION,
-        ON_REQUEST
-    }
 
     /** Creates a replica. If {@code stored}, blocks while it loads the snapshot and replays the log. */
     public Replica(
@@ -76,6 +60,8 @@ public final class Replica extends ReplicaCore {
         uncommitted = new UncommittedRecordCounter(log);
         catchUp = new CatchUp(this, context, store);
         confirmation = new Confirmation(this, context, applier, queryRunner);
+        applyDriver = new ApplyDriver(this, owner, context, applier);
+        flusher = new ReplicaFlusher(this, owner, applier);
     }
 
     @Override
@@ -94,7 +80,7 @@ public final class Replica extends ReplicaCore {
         int entryCount = message instanceof RaftMessage.AppendEntries append
                 ? append.entries().size()
                 : 0;
-        boolean dropped = entryCount > 0 && (context.admission().isStorageSaturated() || isApplySaturated());
+        boolean dropped = entryCount > 0 && (context.admission().isStorageSaturated() || applyDriver.isSaturated());
         if (message instanceof RaftMessage.ResultReport report) {
             confirmation.onReport(senderId, report);
             requestFlush();
@@ -174,7 +160,7 @@ public final class Replica extends ReplicaCore {
     /** Returns whether this replica is steady: it has halted, or it lacks nothing and follows a leader or is an idle one. */
     public boolean tryEndTickRequest(boolean isLeaderIdle) {
         boolean needsLeaderTicks = !(isLeaderIdle && isServing());
-        tickRequested = (sendListener != null && needsLeaderTicks)
+        tickRequested = (applyDriver.hasSendListener() && needsLeaderTicks)
                 || (haltReason == null
                         && ((raft.getLeader() != null && needsLeaderTicks)
                                 || !raft.hasCurrentHistory()
@@ -197,124 +183,14 @@ public final class Replica extends ReplicaCore {
         catchUp.tick();
     }
 
-    /** Begins a flush: proposes and sends what is due. */
-    public void beginFlush(long durableWriteId) {
-        if (haltReason != null) {
-            return;
-        }
-        long previousIndex = log.getLastIndex();
-        if (service != null) {
-            service.pacer.beginFlush();
-            if (!service.pacer.isHolding()) {
-                service.proposals.proposeQueued();
-            }
-        }
-        writesPending = raft.flush(durableWriteId);
-        if (service != null) {
-            service.pacer.timeCommit(previousIndex);
-        }
-        hasInputSinceReplication = false;
-    }
-
-    /** Applies at least one committed entry on the event loop, and more until {@code isOver}. Returns whether more can follow at once. */
-    public boolean applyEntries(BooleanSupplier isOver) {
-        if (haltReason != null) {
-            return false;
-        }
-        applier.applyEntries(service == null ? null : service.proposals, isOver);
-        if (sendListener != null) {
-            sendListener.run();
-        }
-        return applier.canApply();
-    }
-
-    /** Returns whether nothing that a former term as leader has started still refers to the state. */
-    public boolean canLendState() {
-        return haltReason == null && raft.getLeader() == null && sendListener == null && !applier.hasPendingReads();
-    }
-
-    /** See {@code Applier.lendState}. Requires {@link #canLendState}. */
-    public void lendState(ApplyWorkers workers) {
-        applier.lendState(workers, isAwaitedForResults());
-    }
-
     /** Returns whether {@link #getState} would interrupt a worker. */
     public boolean isStateLent() {
         return applier.isStateLent();
     }
 
-    /** Returns false while a {@link ReplicaOwner#requestApply} has entries left. */
-    public boolean tryEndApplyRequest() {
-        if (applier.getFailure() != null || isAwaitedForResults()) {
-            requestFlush();
-        }
-        applyRequested = hasUnappliedEntries();
-        return !applyRequested;
-    }
-
     /** Returns the size of the committed entries that are not applied. */
     public long getUnappliedBytes() {
         return hasUnappliedEntries() ? log.getBytesBetween(getAppliedIndex(), log.getCommitIndex()) : 0;
-    }
-
-    /** Ends a flush: a leader applies entries until {@code isOver}, and answers the requests that waited for them. */
-    public NextFlush finishFlush(BooleanSupplier isOver) {
-        confirmation.flushIfSaturated();
-        boolean canApply = false;
-        if (isAwaitedForResults()) {
-            applier.recallFinishedState();
-            if (applier.canApply() && canLendState()) {
-                owner.offerToWorkers(this, isOver.getAsBoolean());
-            }
-        }
-        if (hasUnappliedEntries()) {
-            if (raft.getLeader() != null || shard == ClusterMetadata.METADATA_SHARD || canReportAtOnce(isOver)) {
-                canApply = confirmation.permitsApply() && applyEntries(isOver);
-            } else if (!applyRequested) {
-                applyRequested = true;
-                owner.requestApply(this);
-            }
-        }
-        if (haltReason == null && applier.getFailure() != null) {
-            halt(applier.getFailure());
-        }
-
-        if (haltReason == null) {
-            confirmation.reportQueryAnswers();
-        }
-        boolean due = haltReason == null && tryStartService();
-        boolean isPaced = service != null && service.pacer.isHolding();
-        if (service != null) {
-            due |= !confirmation.isSaturated()
-                    && service.reads.serveConfirmed(
-                            confirmation::isSaturated, () -> isPaced || confirmation.areQueriesSaturated());
-            service.deliveryWaits.serveDelivered();
-        }
-        if (service != null && service.proposals.getWaitingCount() > 0) {
-            confirmation.requestEarlyReports(service.leader);
-        }
-        if (haltReason == null) {
-            confirmation.flush();
-        }
-        if (service != null && !isPaced) {
-            // Replies can produce new requests for this shard, such as the append that waited for an Open.
-            due |= service.proposals.isProposalDue();
-        }
-        if (haltReason == null && (due || hasInputSinceReplication || (canApply && !isOver.getAsBoolean()))) {
-            return NextFlush.NOW;
-        }
-        flushRequested = haltReason == null
-                && (writesPending
-                        || isPaced
-                        || canApply
-                        || hasReadBacklog()
-                        || (isStateLent() && isAwaitedForResults()));
-        return flushRequested ? NextFlush.NEXT_ITERATION : NextFlush.ON_REQUEST;
-    }
-
-    /** Returns whether the last flush left reads for the next one, which no event will announce. */
-    public boolean hasReadBacklog() {
-        return service != null && service.reads.hasBacklog() && !confirmation.isSaturated();
     }
 
     @Override
@@ -354,7 +230,7 @@ public final class Replica extends ReplicaCore {
 
     /** Sets what runs after each apply on the event loop, which may have sent messages. */
     public void setSendListener(@Nullable Runnable listener) {
-        sendListener = listener;
+        applyDriver.setSendListener(listener);
     }
 
     /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
@@ -461,13 +337,6 @@ public final class Replica extends ReplicaCore {
         return service != null && applier.getFailure() == null;
     }
 
-    /** Returns whether the shard's next write waits for this replica to apply its log, as its new or likely leader. */
-    public boolean isAwaitedAsLeader() {
-        return getLeaderId() == NodeInfo.NO_NODE
-                ? context.host().getElectionDelayMillis(shard) == 0
-                : isLeading() && service == null;
-    }
-
     public ReplicaStatus getStatus() {
         return ReplicaStatusCollector.collectStatus(context.raft().nodeId(), this, uncommitted.countRecords());
     }
@@ -502,6 +371,20 @@ public final class Replica extends ReplicaCore {
         return confirmation;
     }
 
+    public ApplyDriver getApplyDriver() {
+        return applyDriver;
+    }
+
+    public ReplicaFlusher getFlusher() {
+        return flusher;
+    }
+
+    /** Returns null unless this replica leads and has applied its term fence. */
+    @Nullable
+    LeaderService getService() {
+        return service;
+    }
+
     CatchUp getCatchUp() {
         return catchUp;
     }
@@ -521,10 +404,7 @@ public final class Replica extends ReplicaCore {
 
     @Override
     public void requestFlush() {
-        if (!flushRequested) {
-            flushRequested = true;
-            owner.requestFlush(this);
-        }
+        flusher.requestFlush();
     }
 
     @Override
@@ -567,26 +447,8 @@ public final class Replica extends ReplicaCore {
         }
     }
 
-    /** Returns whether a leader's replies wait for this replica to apply its log. */
-    public boolean isAwaitedForResults() {
-        return confirmation.isAwaitedByLeader();
-    }
-
-    private boolean canReportAtOnce(BooleanSupplier isOver) {
-        return isAwaitedForResults()
-                && !isStateLent()
-                && getUnappliedBytes() <= MAX_IMMEDIATE_APPLY_BYTES
-                && !isOver.getAsBoolean();
-    }
-
-    private boolean hasUnappliedEntries() {
+    boolean hasUnappliedEntries() {
         return haltReason == null && getAppliedIndex() < log.getCommitIndex();
-    }
-
-    /** A follower that applies more slowly than its leader drops entries, which the leader sends again. */
-    private boolean isApplySaturated() {
-        return applyRequested
-                && context.host().getUnappliedBytes() > 3 * context.tuning().maxUncommittedBytes();
     }
 
     /** Invariant: the service never outlives its {@link Leader}, which would append to the log of a later term. */
@@ -611,7 +473,7 @@ public final class Replica extends ReplicaCore {
      * Returns whether this replica started to serve, or proposed the cluster version's format. Invariant: a leader starts to serve only in that
      * format, so the rules from before cluster version 1 apply only to entries that earlier releases logged.
      */
-    private boolean tryStartService() {
+    boolean tryStartService() {
         Leader leader = raft.getLeader();
         if (service != null || leader == null || getAppliedIndex() < leader.getFenceIndex()) {
             return false;

@@ -5,13 +5,13 @@ public interface ReplicaOwner {
     /** Replaces {@code replica} and all of its stored data with an empty, untrusted replica. */
     void resetReplica(Replica replica);
 
-    /** Schedules {@link Replica#beginFlush} and {@link Replica#finishFlush} for the end of this loop iteration. */
+    /** Schedules {@link ReplicaFlusher#beginFlush} and {@link ReplicaFlusher#finishFlush} for the end of this loop iteration. */
     void requestFlush(Replica replica);
 
     /** Has every tick visit {@code replica}, until {@link Replica#tryEndTickRequest}. */
     void requestTick(Replica replica);
 
-    /** Has the committed entries of a follower applied, until {@link Replica#tryEndApplyRequest}. */
+    /** Has the committed entries of a follower applied, until {@link ApplyDriver#tryEndApplyRequest}. */
     void requestApply(Replica replica);
 
     /** Offers a follower whose results its leader awaits to the workers, which the node may decline for few entries unless {@code isLoopBusy}. */

@@ -30,7 +30,9 @@ public final class ReplicaSet {
     private final Queue<Replica> flushQueue = new ArrayDeque<>();
     private final List<Replica> flushing = new ArrayList<>();
 
-    private final List<Replica> awaitingDisk = new ArrayList<>();
+    private final List<Replica> unfinished = new ArrayList<>();
+    private final List<Replica> awaitingFsync = new ArrayList<>();
+    private long durableWriteId;
     private List<Replica> all = List.of();
     private int unmeasuredTickCount;
     private int confirmationTickCount;
@@ -79,29 +81,35 @@ public final class ReplicaSet {
 
     /** After a {@link #flush}, returns whether some replica waits for the disk. */
     public boolean isFlushRequested() {
-        return !flushQueue.isEmpty();
+        return !flushQueue.isEmpty() || !awaitingFsync.isEmpty();
     }
 
     /** Once {@code isOver}, each leader applies only one entry. */
     public void flush(Storage storage, BooleanSupplier isOver) {
+        if (durableWriteId != storage.getDurableWriteId()) {
+            durableWriteId = storage.getDurableWriteId();
+            awaitingFsync.forEach(replica -> replica.getFlusher().onFsync());
+            awaitingFsync.clear();
+        }
         while (!flushQueue.isEmpty()) {
 
             for (Replica replica = flushQueue.poll(); replica != null; replica = flushQueue.poll()) {
                 flushing.add(replica);
-                replica.beginFlush(storage.getDurableWriteId());
+                replica.getFlusher().beginFlush(durableWriteId);
             }
 
             for (Replica replica : flushing) {
-                switch (replica.finishFlush(isOver)) {
+                switch (replica.getFlusher().finishFlush(isOver)) {
                     case NOW -> flushQueue.add(replica);
-                    case NEXT_ITERATION -> awaitingDisk.add(replica);
+                    case NEXT_ITERATION -> unfinished.add(replica);
+                    case AFTER_FSYNC -> awaitingFsync.add(replica);
                     case ON_REQUEST -> {}
                 }
             }
             flushing.clear();
         }
-        flushQueue.addAll(awaitingDisk);
-        awaitingDisk.clear();
+        flushQueue.addAll(unfinished);
+        unfinished.clear();
     }
 
     /** Called at each tick. With many replicas, most calls repeat the previous result. */
@@ -119,7 +127,7 @@ public final class ReplicaSet {
 
     public boolean hasReadBacklog() {
         for (Replica replica : flushQueue) {
-            if (replica.hasReadBacklog()) {
+            if (replica.getFlusher().hasReadBacklog()) {
                 return true;
             }
         }
