@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -16,6 +17,17 @@ class DeposedLeaderScenarioTest extends Scenario {
         commitPayments(unreadRecordCount);
 
         assertRefusedAfterIsolation(new Request.Read(getEndOffset() - unreadRecordCount, 1000, 1 << 20, 50, 0));
+    }
+
+    @Test
+    void pollIsRefusedAlthoughAnEntryFollowsIt() {
+        commitPayments(1);
+        network.dropPackets(packet -> packet.isBetweenNodes() && packet.hasEndpoint(1));
+
+        CompletableFuture<Reply> reply = sendCall(1, new Request.Read(getEndOffset() - 1, 1000, 1 << 20, 50, 0));
+        var unused = sendAppend(1, 1);
+
+        assertThat(awaitReply(reply)).isInstanceOf(Reply.Failure.class);
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.raft.Leader;
 import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,6 +151,19 @@ class LoadScenarioTest extends Scenario {
                     .isCompletedWithValueMatching(
                             reply -> ((Reply.Entries) reply).entries().size() == 1);
         }
+    }
+
+    @Test
+    void pollNeedsNoRoundBesideTheEntryOfItsRecord() {
+        commitPayments(1);
+        Leader leader = Objects.requireNonNull(getReplica(1).getRaft().getLeader());
+        long previousRound = leader.getConfirmedReadRound();
+        CompletableFuture<Reply> poll = sendCall(1, new Request.Read(getEndOffset(), 10, 4096, 1000, 0));
+        events.runFor(7);
+        var unused = sendAppend(1, 1);
+
+        assertThat(awaitReply(poll)).isInstanceOf(Reply.Entries.class);
+        assertThat(leader.getConfirmedReadRound()).isEqualTo(previousRound);
     }
 
     @Test

@@ -85,7 +85,8 @@ public final class ReadQueue {
     private record PendingRead(
             long round, long readIndex, long startMillis, Request request, Consumer<Reply> callback) {}
 
-    private record Poll(long deadlineMillis, Request.Read read, Consumer<Reply> callback) {}
+    /** {@code nextIndex} is that of the first entry that the leader appends after the poll's arrival. */
+    private record Poll(long deadlineMillis, long nextIndex, Request.Read read, Consumer<Reply> callback) {}
 
     /** With {@code hasQueryVotes}, the caller releases the outcome of a query only after a majority has confirmed this leader's term. */
     public ReadQueue(ReplicaContext context, AppliedState applied, Leader leader, RaftLog log, boolean hasQueryVotes) {
@@ -102,13 +103,13 @@ public final class ReadQueue {
                 && read.waitMillis() > 0
                 && applied.state.getEndOffset() - read.fromOffset() < IMMEDIATE_RECORD_COUNT
                 && findRefusal(read) == null) {
-            addPoll(new Poll(context.getNowMillis() + read.waitMillis(), read, callback));
+            addPoll(new Poll(context.getNowMillis() + read.waitMillis(), log.getLastIndex() + 1, read, callback));
         } else {
             addPendingRead(request, callback);
         }
     }
 
-    /** Serves reads until {@code isPaused}, and queries until {@code isWindowFull}. Returns whether polls became due, whose round the next flush sends. */
+    /** Serves reads until {@code isPaused}, and queries until {@code isWindowFull}. Returns whether polls became due, which the next flush serves or confirms. */
     public boolean serveConfirmed(BooleanSupplier isPaused, BooleanSupplier isWindowFull) {
         while (isFirstDue(pendingReads) && !isPaused.getAsBoolean()) {
             PendingRead read = pendingReads.remove();
@@ -127,7 +128,10 @@ public final class ReadQueue {
         return flushResultBytes >= MAX_RESULT_BYTES_PER_FLUSH && !(smallQueries.isEmpty() && largeQueries.isEmpty());
     }
 
-    /** Starts a round for the polls that have records or have expired. */
+    /**
+     * Schedules the replies to the polls that have records or have expired. The commit of an entry that followed a poll's arrival is a ReadIndex round:
+     * a majority has acknowledged it in this term since then. So a poll with records needs its own round only without such an entry.
+     */
     public void servePolls() {
         pageReads.expireReads();
         if (hasRecordsForPolls()) {
@@ -136,8 +140,11 @@ public final class ReadQueue {
         minPollOffset = Long.MAX_VALUE;
         for (int remainingCount = polls.size(); remainingCount > 0; remainingCount--) {
             Poll poll = polls.remove();
-            if (poll.read().fromOffset() < applied.state.getEndOffset()
-                    || context.getNowMillis() >= poll.deadlineMillis()) {
+            boolean hasRecords = poll.read().fromOffset() < applied.state.getEndOffset();
+            if (hasRecords && poll.nextIndex() <= log.getLastIndex()) {
+                pendingReads.add(new PendingRead(
+                        NO_ROUND, poll.nextIndex(), context.time().getMonotonicMillis(), poll.read(), poll.callback()));
+            } else if (hasRecords || context.getNowMillis() >= poll.deadlineMillis()) {
                 addPendingRead(poll.read(), poll.callback());
             } else {
                 addPoll(poll);
