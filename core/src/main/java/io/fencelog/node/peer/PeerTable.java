@@ -123,6 +123,7 @@ public final class PeerTable implements Peers {
     public void setRoundTripMillis(int nodeId, long roundTripMillis) {
         getPeer(nodeId).roundTripMillis = Math.min(roundTripMillis, 4L * tuning.quorumTimeoutMillis());
         getPeer(nodeId).roundTrips.addSample(roundTripMillis);
+        network.setBaseRoundTripMillis(nodeId, getPeer(nodeId).roundTrips.getBaseMillis());
     }
 
     /** Returns the mean round trip within which a majority answers, delays of the event loops included. */

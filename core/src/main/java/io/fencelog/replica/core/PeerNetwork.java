@@ -19,6 +19,9 @@ public interface PeerNetwork {
         return false;
     }
 
+    /** Reports the shortest recent round trip to {@code nodeId}. Messages to a distant peer may wait for a small part of it, to share packets. */
+    default void setBaseRoundTripMillis(int nodeId, double roundTripMillis) {}
+
     /** Returns whether the nodes use TLS, and so authenticate every caller. */
     default boolean usesTls() {
         return false;

@@ -58,7 +58,14 @@ abstract class Connection implements MessageChannel.Listener {
 
     void flush() {
         flushScheduled = false;
-        getChannel().flush();
+        if (tryStartFlush()) {
+            getChannel().flush();
+        }
+    }
+
+    /** Returns false to keep the output, and then calls {@link #scheduleFlush} later. */
+    boolean tryStartFlush() {
+        return true;
     }
 
     final void close(String reason) {

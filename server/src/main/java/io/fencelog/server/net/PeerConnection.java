@@ -6,6 +6,7 @@ import io.fencelog.protocol.Message;
 import io.fencelog.protocol.NodeIdentity;
 import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.TimeSource;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.transport.MessageChannel;
 import io.fencelog.server.security.Caller;
@@ -45,6 +46,7 @@ final class PeerConnection extends Connection {
     private final PeerTransport transport;
     private final RevocationExchange revocations;
 
+    private final FlushPacer pacer;
     private final boolean dialed;
 
     /** Null on an accepted connection until it is admitted. */
@@ -70,6 +72,7 @@ final class PeerConnection extends Connection {
         super(loop);
         this.transport = transport;
         revocations = transport.getSockets().createRevocationExchange(this);
+        pacer = new FlushPacer(loop, TimeSource.SYSTEM, this::scheduleFlush);
         link = dialedLink;
         dialed = dialedLink != null;
     }
@@ -81,6 +84,14 @@ final class PeerConnection extends Connection {
         if (link == null) {
             checkLimit(transport.getOptions().connectionLimit());
         }
+    }
+
+    @Override
+    boolean tryStartFlush() {
+        return link == null
+                || link.getFlushIntervalNanos() == 0
+                || pacer.tryStartFlush(
+                        link.getFlushIntervalNanos(), getChannel().getOutboundBytes());
     }
 
     boolean isUsable() {

@@ -34,6 +34,7 @@ final class PeerLink {
     private boolean metadataOfferDue;
 
     private long idleMillis;
+    private long flushIntervalNanos;
     private String lastLoggedFailure = "";
 
     PeerLink(PeerTransport transport, Sockets sockets, int peerId, TrafficClass trafficClass) {
@@ -49,6 +50,14 @@ final class PeerLink {
 
     TrafficClass getTrafficClass() {
         return trafficClass;
+    }
+
+    long getFlushIntervalNanos() {
+        return flushIntervalNanos;
+    }
+
+    void setFlushIntervalNanos(long intervalNanos) {
+        flushIntervalNanos = intervalNanos;
     }
 
     void send(PeerMessage message) {

@@ -143,6 +143,12 @@ public final class PeerTransport implements PeerNetwork {
     }
 
     @Override
+    public void setBaseRoundTripMillis(int nodeId, double roundTripMillis) {
+        getLink(nodeId, TrafficClass.REPLICATION)
+                .setFlushIntervalNanos(FlushPacer.selectIntervalNanos(roundTripMillis));
+    }
+
+    @Override
     public boolean isReadingWal(int nodeId) {
         Long reportMillis = walReadReportMillisByNode.get(nodeId);
         return reportMillis != null

@@ -36,6 +36,20 @@ class PeerTransportTest {
     }
 
     @Test
+    void deliversEveryMessageToADistantPeerInOrder() throws Exception {
+        try (TestNode first = new TestNode(1, null);
+                TestNode second = new TestNode(2, null)) {
+            first.setPeerAddress(2, second.peerAddress);
+            first.runOnLoop(() -> first.peers.setBaseRoundTripMillis(2, 40));
+            for (int version = 0; version < 20; version++) {
+                TopologyPoll poll = new TopologyPoll(version);
+                first.runOnLoop(() -> first.peers.send(2, TrafficClass.REPLICATION, poll));
+                assertThat(takeNext(second.peerMessages)).isEqualTo(poll);
+            }
+        }
+    }
+
+    @Test
     void resetsSilentConnectionAndDialsAgain() throws Exception {
         try (TestNode node = new TestNode(1, null, 1500, UnaryOperator.identity());
                 ServerSocket peer = listenAsPeer(node)) {
