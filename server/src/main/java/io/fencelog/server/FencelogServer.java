@@ -114,7 +114,7 @@ public final class FencelogServer implements AutoCloseable {
                 "start-loop",
                 () -> new NodeLoop(
                         "loop-" + node.id(),
-                        IoThreads.getThreadCount(options.processorCount()),
+                        IoThreads.getThreadCount(options.processorCount(), node.tls() != null),
                         options.fatalErrorHandler()));
         NodeMetrics metrics = new NodeMetrics();
         StorageOptions storageOptions = config.createStorageOptions(options.heapBytes())

@@ -42,11 +42,14 @@ public final class IoThreads {
                 .toList();
     }
 
-    /** Returns the number of threads for a node that has {@code processorCount} processors, unless {@code -Dfencelog.ioThreads} sets it. */
-    public static int getThreadCount(int processorCount) {
+    /**
+     * Returns the number of threads for a node that has {@code processorCount} processors, unless {@code -Dfencelog.ioThreads} sets it. Without TLS one
+     * thread keeps up, and a second would only poll.
+     */
+    public static int getThreadCount(int processorCount, boolean usesTls) {
         return Integer.getInteger(
                 "fencelog.ioThreads",
-                processorCount >= MIN_PROCESSORS_FOR_TWO_THREADS
+                usesTls && processorCount >= MIN_PROCESSORS_FOR_TWO_THREADS
                         ? 2
                         : processorCount >= MIN_PROCESSORS_FOR_ONE_THREAD ? 1 : 0);
     }
