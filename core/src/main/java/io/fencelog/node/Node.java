@@ -142,6 +142,7 @@ public final class Node {
     private final Interval maintenanceInterval = new Interval(1000);
     private final TimeSlice applySlice;
     private boolean hasUnfinishedFlush;
+    private boolean hasCallBacklog;
 
     /**
      * Recovers every stored replica, as tasks on {@code recoveryExecutor}, and waits for them.
@@ -357,6 +358,11 @@ public final class Node {
         return heartbeatInterval.getRemainingMillis(clock.getNowMillis());
     }
 
+    /** Returns whether calls waited for their turn after the last flush. Their budgets adapt once per tick. */
+    public boolean hasCallBacklog() {
+        return hasCallBacklog;
+    }
+
     /** Announces that the next tick is due in {@code delayMillis}, so that an idle interval does not count as a stall. */
     public void onTickScheduled(int delayMillis) {
         loop.onTickScheduled(delayMillis);
@@ -413,6 +419,7 @@ public final class Node {
     /** Turns the inputs of this loop iteration into entries, messages, replies and one group of writes. */
     public void flush() {
         callScheduler.startCalls();
+        hasCallBacklog = callScheduler.hasQueuedCalls();
         flushReplicas();
     }
 

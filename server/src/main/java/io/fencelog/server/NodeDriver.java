@@ -61,6 +61,16 @@ final class NodeDriver implements NodeInput, TickScheduler.Target {
         }
     }
 
+    @Override
+    public boolean hasBacklog() {
+        return getNode().hasCallBacklog();
+    }
+
+    /** See {@link TickScheduler#isLoaded}. */
+    boolean isLoaded() {
+        return ticks.isLoaded();
+    }
+
     Node getNode() {
         return Objects.requireNonNull(node);
     }

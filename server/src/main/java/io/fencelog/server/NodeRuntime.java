@@ -87,6 +87,7 @@ final class NodeRuntime implements NodeService {
     private final AtomicBoolean probeQueued = new AtomicBoolean();
     private volatile @Nullable Storage openedStorage;
     private volatile Phase phase = Phase.STARTING;
+    private long statusMillis;
 
     NodeRuntime(
             ClusterConfig config,
@@ -244,7 +245,7 @@ final class NodeRuntime implements NodeService {
         // A status takes time in proportion to the replicas, so the interval does too: one millisecond for each.
         int replicaCount = driver.getNode().getReplicas().size();
         loop.scheduleGuarded(
-                this::publishStatus,
+                this::publishStatusIfDue,
                 Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
                         * (long) ReplicaSet.computeSweepFactor(replicaCount));
         sockets.startAccepting();
@@ -273,7 +274,15 @@ final class NodeRuntime implements NodeService {
         loop.allowPollingWhile(condition);
     }
 
+    /** A status delays every request behind it, so a loaded node uses the longest interval. */
+    private void publishStatusIfDue() {
+        if (!driver.isLoaded() || TimeSource.SYSTEM.getMonotonicMillis() - statusMillis >= MAX_STATUS_INTERVAL_MILLIS) {
+            publishStatus();
+        }
+    }
+
     private void publishStatus() {
+        statusMillis = TimeSource.SYSTEM.getMonotonicMillis();
         status.publishStatus(driver.getNode().getStatus(), phase, clients.getConnectionCount());
     }
 

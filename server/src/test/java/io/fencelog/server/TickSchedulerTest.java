@@ -17,6 +17,7 @@ class TickSchedulerTest implements TickScheduler.Target {
     private final TickScheduler scheduler = new TickScheduler(channel.eventLoop(), TUNING, this);
     private final List<Integer> tickTimesMillis = new ArrayList<>();
     private int nowMillis;
+    private boolean hasBacklog;
 
     @BeforeEach
     void startScheduler() {
@@ -42,6 +43,29 @@ class TickSchedulerTest implements TickScheduler.Target {
         assertThat(tickTimesMillis).containsExactly(5, 25, 32, 37, 42, 50, 75);
     }
 
+    @Test
+    void loadedNodeTicksHalfAsOften() {
+        receiveInputsUntil(25, 10);
+        receiveInputsUntil(50, 9);
+
+        assertThat(tickTimesMillis).containsExactly(5, 15, 25, 35, 40, 45, 50);
+        assertThat(scheduler.isLoaded()).isFalse();
+    }
+
+    @Test
+    void nodeWithABacklogGetsEveryTick() {
+        hasBacklog = true;
+        receiveInputsUntil(20, 10);
+
+        assertThat(tickTimesMillis).containsExactly(5, 10, 15, 20);
+        assertThat(scheduler.isLoaded()).isTrue();
+    }
+
+    @Override
+    public boolean hasBacklog() {
+        return hasBacklog;
+    }
+
     @Override
     public long tick() {
         tickTimesMillis.add(nowMillis);
@@ -50,6 +74,15 @@ class TickSchedulerTest implements TickScheduler.Target {
 
     @Override
     public void onTickScheduled(int delayMillis) {}
+
+    private void receiveInputsUntil(int endMillis, int inputsPerMilli) {
+        while (nowMillis < endMillis) {
+            for (int count = 0; count < inputsPerMilli; count++) {
+                scheduler.recordWork();
+            }
+            advanceTo(nowMillis + 1);
+        }
+    }
 
     private void advanceTo(int endMillis) {
         while (nowMillis < endMillis) {

@@ -89,6 +89,11 @@ public final class CallScheduler {
                 || polls.hasRunnableCalls();
     }
 
+    /** Returns whether appends or reads wait for their turn, so that the size of a budget matters. */
+    public boolean hasQueuedCalls() {
+        return appends.hasQueuedCalls() || reads.hasQueuedCalls();
+    }
+
     /**
      * Resizes the budgets and windows.
      *

@@ -122,6 +122,10 @@ final class ClassScheduler {
         return isResumeRequested;
     }
 
+    boolean hasQueuedCalls() {
+        return queuedBytes > 0;
+    }
+
     boolean hasRunnableCalls() {
         return isResumeRequested || !runnableQueues.isEmpty();
     }
