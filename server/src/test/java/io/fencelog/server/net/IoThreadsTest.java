@@ -28,9 +28,10 @@ class IoThreadsTest {
     private static final int CALLS_PER_FRAME = 1000;
 
     @ParameterizedTest
-    @CsvSource({"1, 0", "2, 0", "3, 1", "5, 1", "6, 2", "64, 2"})
-    void threadCountFollowsTheProcessors(int processorCount, int expectedCount) {
-        assertThat(IoThreads.getThreadCount(processorCount)).isEqualTo(expectedCount);
+    @CsvSource({"1, 0, 0", "2, 0, 0", "3, 1, 1", "5, 1, 1", "6, 2, 1", "64, 2, 1"})
+    void threadCountFollowsTheProcessors(int processorCount, int expectedTlsCount, int expectedPlainCount) {
+        assertThat(IoThreads.getThreadCount(processorCount, true)).isEqualTo(expectedTlsCount);
+        assertThat(IoThreads.getThreadCount(processorCount, false)).isEqualTo(expectedPlainCount);
     }
 
     @ParameterizedTest
