@@ -107,6 +107,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Snapshots and deletions of large states](snapshot-volume.md)
 - [The state of an idle shard](idle-state.md)
 - [Sockets, TLS and decoding on I/O threads](io-threads.md)
+- [Packets, polling and periodic work at 25,000 transfers/s](packets-per-transfer.md)
 - [Windows in place of refusals](flow-control.md)
 - [A budget that follows throughput](budget-follows-throughput.md)
 - [Floods of lookups](lookup-floods.md)

@@ -8,7 +8,7 @@ Applying before the commit would save one too, but an entry that is then truncat
 ## Design
 
 When the leader has fsynced an entry for which a client waits, it sends a `CommitRequest` to every live voter that has kept up. The request names its own durable index, those followers,
-and how many of them are a majority with it. Each of them sends a `StoredNotice` to the others after each fsync. A follower that has the request, its own fsync and enough notices
+and how many of them are a majority with it. Each of them sends a `StoredNotice` to [some of the others](#fewer-notices) after each fsync. A follower that has the request, its own fsync and enough notices
 commits, applies, and reports its hash. With three replicas, its own fsync suffices.
 
 The leader still counts acknowledgements, and answers only after its own commit, with the first reports that complete a majority. A lost request or notice costs the [selector's](cheap-confirmation.md) timeout,
@@ -18,7 +18,7 @@ or until the next entry carries the commit index.
 | --- | --- | --- |
 | The leader's commit and its query | 12 | Four hops |
 | The leader names one majority | 14 | Three hops, but it waits for those three disks and loops. This was the first design |
-| **The leader names all voters and a count** | 28 | Three hops, with the fastest majority. A follower needs no membership. [Paced entries](paced-entries.md) pay for the rows |
+| **The leader names all voters and a count** | 28, and 22 with fewer notices | Three hops, with the fastest majority. A follower needs no membership. [Paced entries](paced-entries.md) pay for the rows |
 
 ## Why it is safe
 
@@ -103,10 +103,33 @@ Cells are the medians of the seconds' p50 and p99, and the mean confirmation, in
 | they take over from 4 KiB | | | 5.7; 14; 1.5 | 15; 31; 3.9 |
 
 Between regions, confirmation now adds 1.6 ms to a commit of 23. On one machine, delegation shortens the confirmation by a quarter to a half, but its rows and the further followers on the loop lengthen the commit:
-by 0.08 ms in `peak`, and by 0.6 to 0.9 ms with keys. It wins only while the loops are idle, so the threshold of 3 ms stays.
+by 0.08 ms in `peak`, and by 0.6 to 0.9 ms with keys. It wins only [while the loops are idle](#on-one-machine).
 
-## What remains
+## Fewer notices
 
-- **Notices are 12 of an entry's 28 rows**, often between nodes that have nothing else to send, and a network may cost per packet. Five would do for a leader that has a follower in its region: from that one to the others, and within each other region.
-  The leader would name the followers that announce to all, and send its near follower a `ResultQuery` at the commit. Omitting notices cannot affect safety. Not built.
-- A leader could delegate on one machine while its loop is mostly idle. That needs a measure of the followers' loops too, and was not built.
+Notices were 12 of an entry's 28 rows, often between nodes that had nothing else to send, and the network of [the national workload](national-tail.md) costs per packet.
+A notice shortens a commit only if it is no detour: from the leader's region outward, or within another region. Any other arrives with the acknowledgements, half a round trip after its receiver has committed.
+
+The request therefore says how many of its followers are near the leader: within half of the majority's shortest recent round trip. Those announce to all distant followers.
+A distant one announces to its own region, or to all distant ones if that and the near followers are no majority, as with five regions. The near ones get a `ResultQuery` at the commit.
+With under two spare followers, every report may be needed, so all announce to all.
+
+| Five replicas | Notices | Rows per entry |
+| --- | --- | --- |
+| the leader has a follower in its region | 5 | 22 |
+| it is alone there | 4 | 20 |
+| one follower is lost | 6 | 18, as before |
+| a bare majority | 2 | 10, as before |
+
+`DelegatedCommitScenarioTest` checks the notices of the first, third and fourth row. Omitting a notice cannot affect safety: it is the same as losing one.
+The price is a commit whose only fast followers are in two other regions. It took one and a half round trips, and now waits for the next entry or the selector's timeout.
+
+The leader could instead wait for its near follower's acknowledgement, and then send a request that needs no notice at all. That adds a hop within the region to every reply, and was not built.
+
+On real processes, the count did not show it. Fifteen nodes in three zones at 15,000 transfers/s, on 14 busy processors, sent 2.88 segments per transfer to peers against 2.78 before, with 9% fewer bytes; one run each.
+Their loops waited for a processor for 43% of the time, and the new build's faster commits were below the pacer's step at 33.5 ms more often, so it presumably started more entries.
+
+## On one machine
+
+Delegation shortened `peak` in three series, by 0.11, -0.05 and [0.08 ms](packets-per-transfer.md#each-change-by-itself), the second on a noisy host. It was neutral in `production`, and lost at 120,000/s.
+So a near leader delegates while its threads poll and its commits take under 1.2 ms, which they do only if no loop of a majority is busy. All followers then announce to all.

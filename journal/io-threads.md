@@ -145,7 +145,7 @@ in two rounds of 10 s phases on nine machines. The hosts withheld 1 to 38% of th
 | 2.5; 2.5 | 24, 24 | 72, 77 | 149, 215 |
 | 5; 5 | 21, 20 | 72, 70 | 223, 154 |
 
-Up to 45% fewer packets did not shorten the wait, so it was not kept. [paced-flushes.patch](../experiments/paced-flushes.patch) derives the interval from each peer's round trip; it has tests, but was not timed.
+Up to 45% fewer packets did not shorten the wait, so it was not kept. A much shorter interval [was kept later](packets-per-transfer.md).
 
 ## What stands in the way
 
@@ -174,8 +174,4 @@ Removing one feature at a time, with one I/O thread, where the whole workload ha
 **Forwarding was not redesigned.** It halved with the other hops, and is 15% of the round trip. Passing calls on as bytes would save only their encoding, about 2% of the loop. Forwarding on an I/O thread would save two hops
 of eight, but would take admission, routing and their timeouts out of simulated code, for callers that do not use the leader. Authorization stays on the loop too, where it takes under 1%.
 
-Open steps, by expected gain:
-
-1. Tick every 10 ms, in the simulator as well.
-2. Let threads poll on a 4-core machine with one node. Polling gained about 20% with one I/O thread, but [affinity](tail-latency.md#thread-affinity), on which it depends, needs eight processors.
-3. Encode calls and small replies on the I/O threads, about 3% of the loop. The buffer limits would need their sizes in advance.
+[A later entry](packets-per-transfer.md) has the longer ticks, and what polling gains on each thread.

@@ -41,6 +41,12 @@ The kept combination of four intervals and three entries was not measured on rea
 
 Once keyed appends travelled in batches, five nodes at 120,000/s between regions had 0.088 entries per transfer without pacing, and 0.084 with eight intervals, at medians of 47.7 and 48.5 ms. So pacing acts only where the loops are fast.
 
+## Small entries
+
+With a preferred zone at 25,000/s, a shard had 625 commands a second, and each waited 1.9 ms of its 31 for an entry of under three. The interval is now halved while an entry has under 2 KiB,
+and the commit exceeds the majority's base round trip by less than the interval. The first condition keeps it whole at 300,000/s, where packets are the cost. The second restores it as soon as packets queue, as with many small shards.
+That should save 1 ms for about half as many entries again. `RegionalReplyScenarioTest` counts the entries; the wait was not timed on real processes.
+
 ## Wrong guess
 
 Entries were thought to dominate the processor time. A third as many saved only 5% of it: a loop that has less to do runs more iterations, and each has its own system calls.
