@@ -16,6 +16,9 @@ final class DelegatedCommit {
     /** For this long after a request, a follower announces its fsyncs without waiting for the next one. */
     private static final long STANDING_MILLIS = 50;
 
+    /** Shorter round trips differ mostly by the delays of the event loops. */
+    private static final double MIN_INTERREGIONAL_MILLIS = 3;
+
     private final ShardContext context;
     private final Int2ObjectHashMap<RaftMessage.StoredNotice> noticesBySender = new Int2ObjectHashMap<>();
     private RaftMessage.@Nullable CommitRequest request;
@@ -28,6 +31,11 @@ final class DelegatedCommit {
 
     DelegatedCommit(ShardContext context) {
         this.context = context;
+    }
+
+    /** Returns whether a peer at {@code roundTripMillis} shares this node's region, if a peer at {@code distantMillis} does not. */
+    static boolean isInRegion(double roundTripMillis, double distantMillis) {
+        return distantMillis >= MIN_INTERREGIONAL_MILLIS && 2 * roundTripMillis < distantMillis;
     }
 
     void onRequest(int senderId, RaftMessage.CommitRequest received) {
@@ -89,7 +97,7 @@ final class DelegatedCommit {
         double leaderRoundTripMillis = peers.getMinRoundTripMillis(leaderId);
         List<Integer> regionIds = new ArrayList<>(distantIds.size());
         for (int nodeId : distantIds) {
-            if (nodeId == context.getNodeId() || 2 * peers.getMinRoundTripMillis(nodeId) < leaderRoundTripMillis) {
+            if (nodeId == context.getNodeId() || isInRegion(peers.getMinRoundTripMillis(nodeId), leaderRoundTripMillis)) {
                 regionIds.add(nodeId);
             }
         }

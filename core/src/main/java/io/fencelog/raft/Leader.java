@@ -116,7 +116,7 @@ public final class Leader implements Role, Leadership {
                 requiredCount--;
             } else if (voter.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex.getIndex())
                     && context.getPeers().isAlive(voter.nodeId)) {
-                boolean isNear = 2 * getMinRoundTripMillis(voter) < majorityRoundTripMillis;
+                boolean isNear = DelegatedCommit.isInRegion(getMinRoundTripMillis(voter), majorityRoundTripMillis);
                 followerIds.add(isNear ? nearCount++ : followerIds.size(), voter.nodeId);
             }
         }
