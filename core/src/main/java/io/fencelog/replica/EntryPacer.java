@@ -60,6 +60,11 @@ final class EntryPacer {
         }
     }
 
+    /** Returns the recent mean time from a proposal to its commit. */
+    long getCommitNanos() {
+        return commitNanos;
+    }
+
     boolean isHolding() {
         return isHolding;
     }

@@ -74,7 +74,7 @@ public final class ReplicaFlusher {
         if (service != null) {
             isDue |= serveReads(service, isPaced);
             if (replica.isServing() && service.proposals.getWaitingCount() > 0) {
-                confirmation.requestEarlyReports(service.leader);
+                confirmation.requestEarlyReports(service.leader, service.pacer.getCommitNanos());
             }
         }
         confirmation.flush();

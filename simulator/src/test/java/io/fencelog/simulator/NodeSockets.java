@@ -35,6 +35,11 @@ final class NodeSockets implements PeerNetwork {
     }
 
     @Override
+    public boolean isPolling() {
+        return network.areNodesPolling();
+    }
+
+    @Override
     public void send(int peerId, TrafficClass trafficClass, PeerMessage message) {
         if (peerId == nodeId) {
             throw new Violation("no-message-to-self", "node=" + nodeId + " sent " + message);

@@ -32,6 +32,7 @@ final class SimulatedNetwork {
     private final ByteBuf wireBuffer = Unpooled.buffer();
     private Consumer<Packet> bundleObserver = packet -> {};
     private @Nullable BandwidthLimit bandwidthLimit;
+    private boolean areNodesPolling;
     private int nextClientId = Packet.FIRST_CLIENT_ID;
 
     /** Returns the extra delay of a packet in microseconds, or {@link #DROPPED}. */
@@ -48,6 +49,15 @@ final class SimulatedNetwork {
     SimulatedNetwork(SimulationContext context, Consumer<Packet> sendListener) {
         this.context = context;
         this.sendListener = sendListener;
+    }
+
+    /** See {@link io.fencelog.replica.core.PeerNetwork#isPolling}. */
+    boolean areNodesPolling() {
+        return areNodesPolling;
+    }
+
+    void startPolling() {
+        areNodesPolling = true;
     }
 
     int allocateClientId() {

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 
 /** Holds a leader's replies until a majority has computed them, and computes a voter's votes on its leader's. */
 public final class Confirmation {
+    /** Commits this fast meet no busy event loop, so the rows of a delegation cost less than the hop that it saves. See journal/delegated-commit.md. */
+    private static final long IDLE_COMMIT_NANOS = 1_200_000;
+
     private final ReplicaCore replica;
     private final ReplicaContext context;
     private final Applier applier;
@@ -110,9 +113,9 @@ public final class Confirmation {
         });
     }
 
-    /** See {@link UnconfirmedReplies#requestEarlyReports}. */
-    public void requestEarlyReports(Leader leader) {
-        if (selector.areFollowersDistant()) {
+    /** See {@link UnconfirmedReplies#requestEarlyReports}. {@code commitNanos} is the duration of the recent commits. */
+    public void requestEarlyReports(Leader leader, long commitNanos) {
+        if (selector.areFollowersDistant() || (commitNanos < IDLE_COMMIT_NANOS && context.network().isPolling())) {
             unconfirmedReplies.requestEarlyReports(leader);
         }
     }

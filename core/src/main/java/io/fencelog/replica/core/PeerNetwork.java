@@ -22,6 +22,11 @@ public interface PeerNetwork {
     /** Reports the shortest recent round trip to {@code nodeId}. Messages to a distant peer may wait for a small part of it, to share packets. */
     default void setBaseRoundTripMillis(int nodeId, double roundTripMillis) {}
 
+    /** Returns whether this node's threads have processors of their own and poll, so that a further packet wakes nobody. */
+    default boolean isPolling() {
+        return false;
+    }
+
     /** Returns whether the nodes use TLS, and so authenticate every caller. */
     default boolean usesTls() {
         return false;

@@ -18,7 +18,7 @@ public final class SpinPolicy {
     /**
      * Polling on nodes and clients takes about 0.25 ms off the median commit at peak. It wastes a shared
      * processor, so by default only a node with its own polls. Turn it on elsewhere with {@code -Dfencelog.busyPoll=true}
-     * if the event loop has a core to itself. See journal/tail-latency.md and journal/bundles.md.
+     * if the event loop has a core to itself. See journal/packets-per-transfer.md and journal/bundles.md.
      */
     private final boolean isForced = Boolean.getBoolean("fencelog.busyPoll");
 
@@ -37,13 +37,18 @@ public final class SpinPolicy {
         return spinNanos.get();
     }
 
+    /** Returns whether the loop currently polls before it sleeps. Called on its thread. */
+    public boolean isPolling() {
+        return averagePeriodNanos < BUSY_PERIOD_NANOS && (isForced || hasOwnProcessor.getAsBoolean());
+    }
+
     /** Calls {@code poller} until it finds work. Returns false if the loop should sleep instead. */
     public boolean pollForWork(BooleanSupplier poller) {
         long startNanos = System.nanoTime();
         long periodNanos = Math.min(startNanos - iterationStartNanos, MAX_SPIN_NANOS);
         iterationStartNanos = startNanos;
         averagePeriodNanos += (periodNanos - averagePeriodNanos) >> AVERAGING_SHIFT;
-        if (averagePeriodNanos >= BUSY_PERIOD_NANOS || !(isForced || hasOwnProcessor.getAsBoolean())) {
+        if (!isPolling()) {
             return false;
         }
         long initialSpinNanos = spinNanos.getPlain();

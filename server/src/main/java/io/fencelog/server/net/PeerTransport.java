@@ -156,6 +156,11 @@ public final class PeerTransport implements PeerNetwork {
     }
 
     @Override
+    public boolean isPolling() {
+        return sockets.getLoop().isPolling();
+    }
+
+    @Override
     public boolean usesTls() {
         return sockets.usesTls();
     }

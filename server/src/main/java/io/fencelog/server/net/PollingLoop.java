@@ -31,6 +31,11 @@ public class PollingLoop extends SingleThreadIoEventLoop {
         spinPolicy.allowPollingWhile(condition);
     }
 
+    /** See {@link SpinPolicy#isPolling}. */
+    final boolean isPolling() {
+        return spinPolicy.isPolling();
+    }
+
     public final LoopTimes getTimes() {
         return times;
     }
