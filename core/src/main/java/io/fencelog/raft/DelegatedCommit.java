@@ -97,7 +97,8 @@ final class DelegatedCommit {
         double leaderRoundTripMillis = peers.getMinRoundTripMillis(leaderId);
         List<Integer> regionIds = new ArrayList<>(distantIds.size());
         for (int nodeId : distantIds) {
-            if (nodeId == context.getNodeId() || isInRegion(peers.getMinRoundTripMillis(nodeId), leaderRoundTripMillis)) {
+            if (nodeId == context.getNodeId()
+                    || isInRegion(peers.getMinRoundTripMillis(nodeId), leaderRoundTripMillis)) {
                 regionIds.add(nodeId);
             }
         }

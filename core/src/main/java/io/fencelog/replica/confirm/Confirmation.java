@@ -115,7 +115,8 @@ public final class Confirmation {
 
     /** See {@link UnconfirmedReplies#requestEarlyReports}. {@code commitNanos} is the duration of the recent commits. */
     public void requestEarlyReports(Leader leader, long commitNanos) {
-        if (selector.areFollowersDistant() || (commitNanos < IDLE_COMMIT_NANOS && context.network().isPolling())) {
+        if (selector.areFollowersDistant()
+                || (commitNanos < IDLE_COMMIT_NANOS && context.network().isPolling())) {
             unconfirmedReplies.requestEarlyReports(leader);
         }
     }
