@@ -110,7 +110,8 @@ public final class Leader implements Role, Leadership {
         List<Integer> followerIds = new ArrayList<>(voters.length);
         int requiredCount = log.getMembership().getMajority();
         int nearCount = 0;
-        long majorityRoundTripMillis = -getMajorityValue(0, follower -> -getMinRoundTripMillis(follower));
+        double majorityRoundTripMillis =
+ (double) -getMajorityValue(0, follower -> -(long) getMinRoundTripMillis(follower));
         for (Progress voter : voters) {
             if (voter == null) {
                 requiredCount--;
@@ -378,8 +379,8 @@ public final class Leader implements Role, Leadership {
         }
     }
 
-    private long getMinRoundTripMillis(Progress follower) {
-        return (long) context.getPeers().getMinRoundTripMillis(follower.nodeId);
+    private double getMinRoundTripMillis(Progress follower) {
+        return context.getPeers().getMinRoundTripMillis(follower.nodeId);
     }
 
     private void confirmReadRound() {
