@@ -111,7 +111,7 @@ public final class Leader implements Role, Leadership {
         int requiredCount = log.getMembership().getMajority();
         int nearCount = 0;
         double majorityRoundTripMillis =
- (double) -getMajorityValue(0, follower -> -(long) getMinRoundTripMillis(follower));
+                (double) -getMajorityValue(0, follower -> -(long) getMinRoundTripMillis(follower));
         for (Progress voter : voters) {
             if (voter == null) {
                 requiredCount--;
