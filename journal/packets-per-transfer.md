@@ -91,3 +91,7 @@ The loop's profile is still flat: apply 17%, peers' messages 13%, confirmation 7
 
 - Fewer flushes of replicas and fewer rows were to shorten the iterations, and so each hop. The loop was not the fullest queue.
 - Polling was taken for waste. It is 5 of the 17 cores, and buys a quarter of the median.
+
+## On five 4-core machines
+
+**Question.** What does `production` take on the machines that docs/sizing.md recommends, beside the model and 0.5.0, and do paced flushes or polling help there? One machine has neither their round trip nor their cost per packet.
