@@ -143,10 +143,21 @@ public final class PeerTransport implements PeerNetwork {
     }
 
     @Override
+    public void setBaseRoundTripMillis(int nodeId, double roundTripMillis) {
+        getLink(nodeId, TrafficClass.REPLICATION)
+                .setFlushIntervalNanos(FlushPacer.selectIntervalNanos(roundTripMillis));
+    }
+
+    @Override
     public boolean isReadingWal(int nodeId) {
         Long reportMillis = walReadReportMillisByNode.get(nodeId);
         return reportMillis != null
                 && TimeSource.SYSTEM.getMonotonicMillis() - reportMillis < WAL_READ_REPORT_TIMEOUT_MILLIS;
+    }
+
+    @Override
+    public boolean isPolling() {
+        return sockets.getLoop().isPolling();
     }
 
     @Override
