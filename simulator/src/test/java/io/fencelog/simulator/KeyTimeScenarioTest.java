@@ -3,14 +3,19 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.backup.Backup;
+import io.fencelog.backup.BackupOptions;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
+import io.fencelog.storage.disk.MemoryDisk;
+import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +55,32 @@ class KeyTimeScenarioTest extends KeyScenario {
             }
         }
         assertDuplicates(commitKeys(1, this::createTimed));
+    }
+
+    @Test
+    void restoredClusterPaysNeitherAnExpiredNorARetainedKeyAgain() throws IOException {
+        KeyedPayment expired = commitKeys(100, this::createTimed).get(0);
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        expireKeysSoFar();
+        setRetention(3_600_000);
+        KeyedPayment retained = commitKeys(1, this::createTimed).get(0);
+        Backup backup = new BackupProcess(
+                        simulation, new MemoryDisk(), new BackupOptions(false, Generation.UNSPECIFIED, 1 << 20))
+                .awaitBackup();
+
+        RestoredCluster restored = new RestoredCluster(simulation, backup, 3, 3);
+        restored.checkRestore();
+
+        long endOffset = restored.getState(SHARD).getEndOffset();
+        assertThat(List.of(
+                        expired.createAppend(),
+                        expired.createResolve(),
+                        expired.withTime(KeyTimes.NO_TIME).createAppend(),
+                        retained.createAppend()))
+                .map(request -> awaitAnswer(CompletableFuture.completedFuture(restored.callShard(SHARD, request))))
+                .containsExactly(
+                        ErrorCode.KEY_EXPIRED, ErrorCode.KEY_EXPIRED, ErrorCode.INVALID_REQUEST, Status.DUPLICATE);
+        assertThat(restored.getState(SHARD).getEndOffset()).isEqualTo(endOffset);
     }
 
     @Test

@@ -17,6 +17,7 @@ import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.state.RecoveryStage;
@@ -200,15 +201,18 @@ final class RestoredCluster {
 
     private Reply resolveRequest(LogRecord record) {
         RequestId id = record.requestId();
-        ClientProcess client = new ClientProcess(simulation.context, simulation.cluster, ClientOptions.DEFAULT);
-        CompletableFuture<Reply> reply = new CompletableFuture<>();
-        client.core.call(
+        return callShard(
                 id.shard(),
                 record.idempotencyKey() == null
                         ? new Command.Resolve(SessionId.of(id), id.sequence(), 1)
                         : new IdempotencyKey(record.key(), record.idempotencyKey(), record.createdAtMillis())
-                                .createResolve(),
-                reply::complete);
+                                .createResolve());
+    }
+
+    Reply callShard(int shard, Request request) {
+        ClientProcess client = new ClientProcess(simulation.context, simulation.cluster, ClientOptions.DEFAULT);
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        client.core.call(shard, request, reply::complete);
         simulation.pollUntil("call-answered", reply::isDone);
         client.kill();
         return reply.join();
