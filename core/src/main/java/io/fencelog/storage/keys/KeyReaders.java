@@ -79,6 +79,7 @@ final class KeyReaders {
             runSearches(reader, sharedBatch, false);
         }
         for (SearchBatch batch = batches.poll(); batch != null; batch = batches.poll()) {
+            batch.prefetchBlocks();
             runSearches(reader, batch, true);
         }
         reader.isBusy.set(false);

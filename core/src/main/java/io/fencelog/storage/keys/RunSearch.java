@@ -24,6 +24,11 @@ final class RunSearch {
         answer = fallback;
     }
 
+    /** Loads the block of the memory filter, and returns an arbitrary number. */
+    int prefetchBlock() {
+        return view.prefetchBlock(KeyEntries.getHighBits(id, 0));
+    }
+
     /** Searches the newest run first, so the highest ordinal of a key decides. {@code page} is a buffer of one page. Blocks. */
     void findAnswer(SearchFiles files, ByteBuffer page) throws IOException {
         boolean passesMemoryFilter = view.passesMemoryFilter(id);

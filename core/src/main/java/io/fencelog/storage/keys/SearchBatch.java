@@ -20,6 +20,10 @@ final class SearchBatch {
     private final AtomicInteger claimedCount = new AtomicInteger();
     private final AtomicInteger finishedCount = new AtomicInteger();
 
+    /** Keeps the compiler from removing the loads of {@link #prefetchBlocks}. */
+    @SuppressWarnings("unused")
+    private int prefetchedSum;
+
     void addSearch(RunSearch search) {
         searches.add(search);
     }
@@ -30,6 +34,15 @@ final class SearchBatch {
 
     boolean isFull() {
         return searches.size() == MAX_SEARCHES;
+    }
+
+    /** Overlaps the cache misses of the searches' tests of their memory filters. */
+    void prefetchBlocks() {
+        int sum = 0;
+        for (RunSearch search : searches) {
+            sum += search.prefetchBlock();
+        }
+        prefetchedSum = sum;
     }
 
     /** Returns a search that no other reader gets, or null if none remains. */

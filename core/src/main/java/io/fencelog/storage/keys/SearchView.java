@@ -58,7 +58,12 @@ final class SearchView {
 
     /** Loads the block that {@link #needsRead} will test, if any, and returns an arbitrary number. */
     int prefetchBlock(KeyId id) {
-        return memoryFilter == null || alwaysNeedsRead(id.timeMillis()) ? 0 : memoryFilter.prefetchBlock(id.highBits());
+        return alwaysNeedsRead(id.timeMillis()) ? 0 : prefetchBlock(id.highBits());
+    }
+
+    /** See {@link MemoryFilter#prefetchBlock}. */
+    int prefetchBlock(long highBits) {
+        return memoryFilter == null ? 0 : memoryFilter.prefetchBlock(highBits);
     }
 
     /** Returns whether only a read can show that no run has the key. Takes constant time for a new key. */
