@@ -192,7 +192,9 @@ public final class LostHistory {
         boolean isInternal = applied.recordCount() == 0 && applied.entry().kind() != LogEntry.Kind.MEMBERSHIP;
         for (CommandCursor commands = new CommandCursor(applied.entry()); commands.next(); ) {
             CommandType type = CommandType.findById(commands.getType());
-            isInternal &= type == null || type.getSender() == CommandType.Sender.LEADER;
+            // The leader logs a FENCE_KEY in place of a caller's Resolve.
+            isInternal &=
+                    type == null || (type.getSender() == CommandType.Sender.LEADER && type != CommandType.FENCE_KEY);
         }
         return isInternal;
     }

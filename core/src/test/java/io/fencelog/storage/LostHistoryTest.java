@@ -3,7 +3,10 @@ package io.fencelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.LogEntry;
+import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.file.DamagedFileException;
@@ -78,6 +81,22 @@ class LostHistoryTest {
         assertHoldsSavedEntries(saved);
         saved.readEntries(
                 node.disk, applied -> assertThat(applied.recordCount()).isZero());
+    }
+
+    @Test
+    void resolveWithAKeyTimeIsSavedAndAHashCheckIsNot() throws IOException {
+        saveUnappliedCommand(Command.CheckHash.WITHOUT_HASH);
+        assertThat(LostHistoryFile.listFiles(node.disk)).isEmpty();
+
+        saveUnappliedCommand(new Command.FenceKey(new KeyId(0, 1, 2), 1_800_000_000_000L, true));
+        assertThat(LostHistoryFile.listFiles(node.disk)).hasSize(1);
+    }
+
+    private void saveUnappliedCommand(Command command) {
+        List<LogEntry> entries =
+                List.of(new LogEntry(FROM_INDEX, 1, LogEntry.Kind.COMMANDS, EntryBuilder.encode(0, List.of(command))));
+        node.awaitCallback(
+                done -> node.storage.getLostHistory().saveUnappliedEntries(0, entries, isSaved -> done.run()));
     }
 
     private LostHistoryFile saveEntries() {

@@ -294,7 +294,9 @@ final class TailResolver {
     /** The snapshot holds all effects of any other entry. */
     private static boolean mayAddRecordOrKey(LogEntry entry) {
         for (CommandCursor commands = new CommandCursor(entry); commands.next(); ) {
-            if (commands.getType() == CommandCursor.BATCH_TYPE || commands.getType() == CommandType.RESOLVE.getId()) {
+            if (commands.getType() == CommandCursor.BATCH_TYPE
+                    || commands.getType() == CommandType.RESOLVE.getId()
+                    || commands.getType() == CommandType.FENCE_KEY.getId()) {
                 return true;
             }
         }
