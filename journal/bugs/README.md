@@ -77,6 +77,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 - [An exception in recoverMessages halted every replica](backfill-halts-leaders.md)
 - [A result that ended with its own CRC32C hid a diverged leader](checksummed-result-hides-divergence.md)
+- [An outvoted replica kept a shard of three in a tie](outvoted-replica-makes-tie.md)
 - [Partly open: a copy of the leader's state confirmed that leader's wrong results](copy-confirms-its-donor.md)
 - [One start with a wrong state machine halted a correct replica](corrected-replay-mismatch-halts.md)
 - [A dispute turned a delivered message into never](disputed-message-verdict.md)
@@ -208,6 +209,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 - [Partly open: a clock that is set back repeats a generation](clock-repeats-generation.md)
 - [A confirmed copy of 0.4.0 dropped an acknowledged write](confirmed-old-copy-drops-writes.md)
+- [A recovery discarded a never verdict without a file](timed-resolve-is-not-saved.md)
 - [An `unsafe-recover` that had timed out discarded later writes](delayed-recovery-discards-writes.md)
 - [Open: a full, lagging survivor keeps a recovered shard closed](full-survivor-keeps-shard-closed.md)
 - [A snapshot of format 2 replaced lost history without a file](install-deletes-unverified-history.md)

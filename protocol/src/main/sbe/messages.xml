@@ -132,6 +132,7 @@
       <field name="confirmed" id="7" type="flag"/>
       <field name="entryChecksum" id="8" type="int32"/>
       <field name="replayMismatch" id="9" type="flag"/>
+      <field name="outvoted" id="10" type="flag"/>
     </group>
   </sbe:message>
   <sbe:message name="TopologyPoll" id="8">

@@ -489,6 +489,38 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     @Test
+    void outvotedReplicaMakesNoTieWithADonorAndItsCopy() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        Map<Integer, PeerMessage.HashReport> reportsBySender = new TreeMap<>();
+        ActiveFault silence = network.dropPackets(packet -> {
+            if (packet.message() instanceof PeerMessage.HashReport report && packet.receiverId() == 2) {
+                reportsBySender.put(packet.senderId(), report);
+                return true;
+            }
+            return false;
+        });
+        DivergentMachine.injectError(getReplica(2), 1);
+        writeAndCompareHashes();
+        Map<Integer, PeerMessage.HashReport> lateReports = new TreeMap<>(reportsBySender);
+        ActiveFault partition = network.partitionNodes(List.of(3));
+        commitPayments(300);
+        trimBefore(getEndOffset());
+        commitPayments(100);
+        events.runFor(2000);
+        // Node 2 halts only now, so it also votes on the check that node 3 applies after the snapshot.
+        lateReports.forEach(cluster.getNode(2).getProcess().getNode()::onPeerMessage);
+        events.runFor(500);
+        silence.heal();
+        partition.heal();
+        events.runFor(5000);
+
+        assertThat(findHaltedNodeIds()).containsExactly(2);
+        assertThat(List.of(1, 3)).noneMatch(nodeId -> getReplica(nodeId).isTied());
+        commitPayments(1);
+        wipeNodes(List.of(2));
+    }
+
+    @Test
     void hashesFromBeforeAMembershipChangeDecideTheirCheck() {
         startCluster(Profile.createFixed(1).withNodes(3, 3));
         Map<Integer, PeerMessage.HashReport> reportsBySender = new HashMap<>();

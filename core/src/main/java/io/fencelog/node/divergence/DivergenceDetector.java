@@ -158,7 +158,8 @@ public final class DivergenceDetector implements StateVerifier {
                         digest,
                         unconfirmedCopies.contains(replica.getShard()),
                         replica.getMembership().getMajority() == 1 || isReportedByPeer(replica.getShard(), digest),
-                        mismatches.hasMismatch(replica.getShard()));
+                        mismatches.hasMismatch(replica.getShard()),
+                        outvoted.contains(replica.getShard()));
                 if (vote.confirmed() && !vote.replayMismatch()) {
                     checkedIndexes.setIndex(replica.getShard(), digest.index());
                 }
@@ -213,6 +214,13 @@ public final class DivergenceDetector implements StateVerifier {
         return latestReportsByPeer.values().stream()
                 .map(report -> report.votesByShard().get(shard))
                 .anyMatch(vote -> vote != null && vote.digest().equals(digest));
+    }
+
+    /** An earlier check has shown such a peer to be wrong, so its hash makes no tie with a donor and its copy. */
+    private boolean isOutvotedPeer(int peerId, int shard) {
+        PeerMessage.HashReport report = latestReportsByPeer.get(peerId);
+        HashVote vote = report == null ? null : report.votesByShard().get(shard);
+        return vote != null && vote.outvoted();
     }
 
     private OpenHashChecks getChecks(Replica replica) {
@@ -298,7 +306,9 @@ public final class DivergenceDetector implements StateVerifier {
             }
             checks.confirmThrough(digest);
         } else {
-            if (votesByNode.keySet().containsAll(membership.voters()) && !votes.isAnyHashConfirmed()) {
+            if (votesByNode.keySet().containsAll(membership.voters())
+                    && !votes.isAnyHashConfirmed()
+                    && !otherHashesByNode.keySet().stream().allMatch(peerId -> isOutvotedPeer(peerId, shard))) {
                 tiedShards.setMember(shard, true);
             }
             if (otherHashesByNode.size() >= membership.getMajority()) {

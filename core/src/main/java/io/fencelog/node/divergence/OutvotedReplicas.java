@@ -19,6 +19,10 @@ final class OutvotedReplicas {
         shards.setMember(shard, true);
     }
 
+    boolean contains(int shard) {
+        return shards.contains(shard);
+    }
+
     /** Halts the replicas that an earlier boot added, and forgets those that have been deleted. */
     void tick() {
         for (int shard = shards.findNextShard(0); shard >= 0; shard = shards.findNextShard(shard + 1)) {

@@ -24,7 +24,8 @@ final class HashReportCodec {
                         .stateHash(vote.digest().stateHash())
                         .copied(MessageOutput.toFlag(vote.copied()))
                         .confirmed(MessageOutput.toFlag(vote.confirmed()))
-                        .replayMismatch(MessageOutput.toFlag(vote.replayMismatch())));
+                        .replayMismatch(MessageOutput.toFlag(vote.replayMismatch()))
+                        .outvoted(MessageOutput.toFlag(vote.outvoted())));
     }
 
     static PeerMessage.HashReport decode(MessageInput input) {
@@ -38,7 +39,12 @@ final class HashReportCodec {
                     new StateDigest(group.entryIndex(), group.term(), group.entryChecksum(), group.stateHash());
             votesByShard.put(
                     group.shard(),
-                    new HashVote(digest, group.copied() != 0, group.confirmed() != 0, group.replayMismatch() != 0));
+                    new HashVote(
+                            digest,
+                            group.copied() != 0,
+                            group.confirmed() != 0,
+                            group.replayMismatch() != 0,
+                            group.outvoted() != 0));
         }
         return new PeerMessage.HashReport(votesByShard);
     }
