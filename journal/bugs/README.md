@@ -100,6 +100,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Idempotency keys
 
+- [A leader that lacked keys reported an open hold's key as expired](incomplete-index-expires-hold-key.md)
 - [Partly open: an abandoned key paid again](abandoned-key-pays-again.md)
 - [An abandoned UUIDv7 from a clock over 60 s ahead paid again](abandoned-uuid7-of-fast-clock-pays-again.md)
 - [Partly open: two ambiguities in a key's identity](ambiguous-key-identity.md)

@@ -179,6 +179,20 @@ class KeyTimeScenarioTest extends KeyScenario {
     }
 
     @Test
+    void leaderThatLacksKeysDoesNotReportTheKeyOfAnOpenHoldAsExpired() {
+        Payment payment = Payment.create(simulation.context, new LedgerOperation.Hold(ACCOUNT, 1, 600_000, null), 0);
+        KeyedPayment hold = KeyedPayment.createOrdered(simulation.context, payment);
+        settle(hold.createAppend());
+        expireKeysSoFar();
+        loseRuns(ALL_NODE_IDS);
+
+        assertAnswers(hold, ErrorCode.UNAVAILABLE);
+
+        callWithRetries(createAbandonment(1), SHARD);
+        assertThat(settle(hold.createAppend())).isEqualTo(Status.DUPLICATE);
+    }
+
+    @Test
     void voidOfAnAbsentHoldNeedsTheTimeOfThatHold() {
         KeyedPayment hold = KeyedPayment.createTimed(
                 simulation.context,

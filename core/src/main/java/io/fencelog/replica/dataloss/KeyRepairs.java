@@ -118,7 +118,8 @@ final class KeyRepairs {
         }
         // The stored expiry of a hold's key outlasts the time in its ID.
         boolean isAbsent = lookup == KeyLookup.Missing.ABSENT
-                || (lookup == KeyLookup.Missing.EXPIRED && repair.command() instanceof Command.StoreTimedKey);
+                || ((lookup == KeyLookup.Missing.EXPIRED || lookup == KeyLookup.Missing.EXPIRED_OR_UNKNOWN)
+                        && repair.command() instanceof Command.StoreTimedKey);
         boolean isNeeded = isAbsent
                 ? repair.condition() != Condition.NEVER_SETTLED
                         || !replica.getKeyIndex().hasAbandonedKeys()

@@ -216,7 +216,8 @@ public final class KeyRequests implements LeaderTask {
         if (command instanceof Command.StoreLostKey && lookup != KeyLookup.Missing.UNKNOWN) {
             return lookup == KeyLookup.Missing.ABSENT ? null : new Reply.Done();
         }
-        Reply.Failure expiry = times.findExpiry(search, lookup);
+        boolean isUnknown = lookup == KeyLookup.Missing.UNKNOWN || lookup == KeyLookup.Missing.EXPIRED_OR_UNKNOWN;
+        Reply.Failure expiry = isUnknown ? null : times.findExpiry(search, lookup);
         if (expiry != null) {
             return expiry;
         }
@@ -226,7 +227,7 @@ public final class KeyRequests implements LeaderTask {
         if (lookup instanceof KeyLookup.Settled settled) {
             return new Reply.Verdicts(false, List.of(createVerdict(settled, search, command)));
         }
-        if (lookup == KeyLookup.Missing.UNKNOWN) {
+        if (isUnknown) {
             return new Reply.Failure(
                     ErrorCode.UNAVAILABLE,
                     "the leader of shard=" + replica.getShard()

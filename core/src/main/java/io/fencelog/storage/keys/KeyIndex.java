@@ -192,12 +192,11 @@ public final class KeyIndex {
         if (verdict != null) {
             return verdict;
         }
-        KeyLookup fallback = getGaps().isEmpty() ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
+        boolean isComplete = getGaps().isEmpty() && (isRestored || !view.lacksKeys);
+        KeyLookup fallback = isComplete ? KeyLookup.Missing.ABSENT : KeyLookup.Missing.UNKNOWN;
         runs.recordSearch();
         if (KeyTimes.isExpired(timeMillis, view.horizonMillis)) {
-            fallback = KeyLookup.Missing.EXPIRED;
-        } else if (!isRestored && view.lacksKeys) {
-            fallback = KeyLookup.Missing.UNKNOWN;
+            fallback = isComplete ? KeyLookup.Missing.EXPIRED : KeyLookup.Missing.EXPIRED_OR_UNKNOWN;
         }
         if (!view.needsRead(timeMillis, passesMemoryFilter)) {
             return fallback;

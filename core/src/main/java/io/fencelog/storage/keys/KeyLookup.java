@@ -14,6 +14,8 @@ public sealed interface KeyLookup {
         ABSENT,
         /** The entry may have been dropped, because the key is below a committed horizon. */
         EXPIRED,
+        /** As {@link #EXPIRED}, but the index is incomplete, and a missing entry may expire later than the time in its ID. */
+        EXPIRED_OR_UNKNOWN,
         /** The key is absent, and has a {@linkplain io.fencelog.protocol.KeyId#toReplayMarker replay marker}. */
         AWAITING_REPLAY,
         /** The index is incomplete or damaged. */
