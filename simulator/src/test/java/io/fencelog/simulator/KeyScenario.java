@@ -13,6 +13,7 @@ import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.keys.KeyLookup;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -74,9 +75,14 @@ abstract class KeyScenario extends Scenario {
 
     /** Stops all nodes, and starts {@code nodeIds} without their runs. */
     final void loseRuns(List<Integer> nodeIds) {
+        loseRuns(nodeIds, name -> true);
+    }
+
+    final void loseRuns(List<Integer> nodeIds, Predicate<String> nameFilter) {
         ALL_NODE_IDS.forEach(this::saveSnapshot);
         crashNodes(ALL_NODE_IDS);
-        nodeIds.forEach(nodeId -> deleteFiles(nodeId, listRuns(nodeId)));
+        nodeIds.forEach(nodeId ->
+                deleteFiles(nodeId, listRuns(nodeId).stream().filter(nameFilter).toList()));
         startNodes(nodeIds);
         commitPayments(1);
         events.runFor(3000);

@@ -178,17 +178,21 @@ class KeyTimeScenarioTest extends KeyScenario {
         assertAnswers(hold, ErrorCode.KEY_EXPIRED);
     }
 
-    @Test
-    void leaderThatLacksKeysDoesNotReportTheKeyOfAnOpenHoldAsExpired() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void leaderThatLacksKeysDoesNotReportTheKeyOfAnOpenHoldAsExpired(boolean keepsRunWithHorizon) {
         Payment payment = Payment.create(simulation.context, new LedgerOperation.Hold(ACCOUNT, 1, 600_000, null), 0);
         KeyedPayment hold = KeyedPayment.createOrdered(simulation.context, payment);
         settle(hold.createAppend());
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
+        commitKeys(1, this::createOrdered);
+        ALL_NODE_IDS.forEach(this::saveSnapshot);
         expireKeysSoFar();
-        loseRuns(ALL_NODE_IDS);
+        loseRuns(ALL_NODE_IDS, name -> !keepsRunWithHorizon || name.endsWith("_0_1"));
 
         assertAnswers(hold, ErrorCode.UNAVAILABLE);
 
-        callWithRetries(createAbandonment(1), SHARD);
+        callWithRetries(createAbandonment(2), SHARD);
         assertThat(settle(hold.createAppend())).isEqualTo(Status.DUPLICATE);
     }
 
