@@ -6,7 +6,8 @@ from base64 import b64encode
 from promise_check import checks
 from promise_check.analysis import Analysis
 from promise_check.history import Call, CallKind, History, Json
-from promise_check.ledger import encode_payload, get_shard
+from promise_check.ledger import get_shard
+from promise_check.operations import encode_payload
 
 ACCOUNT = 1
 SHARD = get_shard(ACCOUNT)
@@ -50,19 +51,19 @@ class HistoryTestCase(unittest.TestCase):
     def read_records(self, records: list[Json]) -> None:
         self.add_call("records", {"shard": SHARD, "from": 0}, {"records": records.copy(), "endOffset": len(records)})
 
-    def append_record(self, request_id: str, payload: bytes, **fields: str) -> None:
+    def append_record(self, request_id: str, payload: bytes, **fields: object) -> None:
         record = {"offset": len(self.records), "requestId": request_id, "payload": b64encode(payload).decode()}
-        self.records.append(record | {"result": "AA==", **fields})
+        self.records.append(record | {"result": "AA==", "timestampMillis": 0, **fields})
         self.read_records(self.records)
 
     def commit_write(self, write: Json) -> None:
         self.add_call("write", write, create_verdict(len(self.records)))
         self.append_record(write["requestId"], encode_payload(write))
 
-    def commit_keyed_write(self, write: Json) -> None:
+    def commit_keyed_write(self, write: Json, **fields: object) -> None:
         self.add_call("keyed_write", write, create_verdict(len(self.records)) | {"duplicate": False})
         keys = {"key": str(ACCOUNT), "idempotencyKey": write["idempotencyKey"]}
-        self.append_record(f"key:{SHARD}:8:{len(self.records)}", encode_payload(write), **keys)
+        self.append_record(f"key:{SHARD}:8:{len(self.records)}", encode_payload(write), **keys, **fields)
 
     def commit_transfer(self, amount: int) -> None:
         accounts = {"debitAccount": ACCOUNT, "creditAccount": 2}

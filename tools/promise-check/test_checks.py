@@ -7,7 +7,8 @@ from dataclasses import replace
 from history_test_case import ACCOUNT, NODE, SHARD, HistoryTestCase, create_deposit, create_verdict
 from promise_check import checks, ledger_checks
 from promise_check.history import Interval
-from promise_check.ledger import CREDIT, FIRST_STREAM_EPOCH, get_shard
+from promise_check.ledger import FIRST_STREAM_EPOCH, get_shard
+from promise_check.operations import CREDIT
 
 
 class ChecksTest(HistoryTestCase):
@@ -20,6 +21,7 @@ class ChecksTest(HistoryTestCase):
                 "requestId": f"shard:{shard}:{FIRST_STREAM_EPOCH + SHARD}:{offset + 1}",
                 "payload": b64encode(struct.pack("<bqqqiqq", CREDIT, 2, 5, 1, SHARD, ACCOUNT, origin)).decode(),
                 "result": "AA==",
+                "timestampMillis": 0,
             }
             for offset, origin in enumerate(transfer_offsets)
         ]

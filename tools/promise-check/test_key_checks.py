@@ -3,6 +3,7 @@
 from history_test_case import NODE, HistoryTestCase, create_keyed_deposit, create_verdict
 from promise_check import checks, key_checks
 from promise_check.history import Interval
+from promise_check.operations import encode_payload
 
 PAID, CANCELLED, ABSENT = map(create_keyed_deposit, ["paid", "cancelled", "absent"])
 
@@ -67,7 +68,7 @@ class KeyChecksTest(HistoryTestCase):
         self.assert_violation(key_checks.check_key_lookups, "had a verdict")
 
     def test_lookup_misses_a_record_that_was_read(self) -> None:
-        self.append_record("key:0:8:2", b"\1" + bytes(16), key="1", idempotencyKey="absent")
+        self.append_record("key:0:8:2", encode_payload(ABSENT | {"memo": ""}), key="1", idempotencyKey="absent")
         self.add_call("keyed_lookup", ABSENT, {"error": "NOT_FOUND"}, 404)
         self.assert_violation(checks.check_linearizability, "stale read")
 

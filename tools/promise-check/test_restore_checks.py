@@ -6,7 +6,7 @@ from history_test_case import ACCOUNT, HistoryTestCase, create_deposit, create_k
 from promise_check import restore_checks
 from promise_check.analysis import Analysis
 from promise_check.history import History, Restore
-from promise_check.ledger import CREDIT
+from promise_check.operations import CREDIT
 
 EARLIER, LATER = map(create_keyed_deposit, ["earlier", "later"])
 HISTORY_LOST = {"error": "HISTORY_LOST"}

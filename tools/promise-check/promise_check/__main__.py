@@ -9,6 +9,7 @@ import sys
 import tempfile
 import time
 from collections import Counter
+from math import inf
 from pathlib import Path
 from random import Random
 from typing import get_args
@@ -21,6 +22,7 @@ from .faults import FaultInjector
 from .final_reads import read_final_state
 from .history import LoadEvent, History
 from .ledger import SHARD_COUNT
+from .operations import decode_operation, decode_result
 from .workload import run_workload
 
 
@@ -31,21 +33,33 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--base-port", type=int, default=31000, help="as for `cluster up` (default: 31000)")
     parser.add_argument("--control", action="store_true", help="roll back all five disks; the check must then fail")
     parser.add_argument("--upgrade-from", type=Path, help="bin/fencelog of the release to start on, 0.4.0 or later")
-    return parser.parse_args()
+    parser.add_argument("--archive", action="store_true", help="follow the cluster into an archive, which the nodes read")
+    parser.add_argument("--key-retention", type=int, metavar="SECONDS", help="let all idempotency keys expire")
+    arguments = parser.parse_args()
+    if arguments.upgrade_from and (arguments.archive or arguments.key_retention):
+        parser.error("--upgrade-from excludes --archive and --key-retention, which earlier releases lack")
+    return arguments
 
 
 def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
     injector = FaultInjector(cluster, Random(f"faults {arguments.seed}"))
     with cluster.run_nodes(f"--proxy --shards {SHARD_COUNT}"):
         cluster.run_command("config set snapshotIntervalBytes 262144")
+        if arguments.archive:
+            cluster.configure_archive()
+        if arguments.key_retention:
+            cluster.run_command("config set requireKeyTime 1")
+            cluster.run_command(f"config set idempotencyKeyRetentionMillis {1000 * arguments.key_retention}")
         with run_workload(cluster, Random(f"load {arguments.seed}")):
+            if arguments.upgrade_from:
+                time.sleep(3)
+                injector.upgrade_nodes()
+            cluster.has_current_ledger.set()
             time.sleep(3)
             if arguments.control:
                 injector.roll_back_nodes(cluster.nodes, keep_identity=True)
                 time.sleep(5)
             else:
-                if arguments.upgrade_from:
-                    injector.upgrade_nodes()
                 injector.inject_heavy_load_faults()
                 injector.inject_faults(arguments.duration)
             cluster.wait_until_healthy()
@@ -67,7 +81,12 @@ def print_coverage(analysis: Analysis) -> None:
     calls = analysis.history.calls
     print(format_counts(analysis))
     for backup, restored in analysis.restores:
-        print(f"restored backup {backup.reply['backup']}: {format_counts(restored)}")
+        print(f"restored backup {backup.reply['backup']} of {backup.request['location']}: {format_counts(restored)}")
+    results = Counter(
+        f"{decode_operation(record)['operation']} {decode_result(record)}" for record in analysis.records_by_id.values()
+    )
+    print(f"results: {', '.join(f'{name}: {count}' for name, count in sorted(results.items()))}")
+    print(f"expired holds: {sum(replay.model.expired_hold_count for replay in analysis.replays)}")
     intervals = analysis.history.select_intervals("no_quorum")
     minority_count = sum(interval.contains_call(call) for interval in intervals for call in calls if call.status == 503)
     print(f"refusals by nodes without a majority: {minority_count}")
@@ -94,7 +113,8 @@ def main() -> int:
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"seed={arguments.seed} directory={directory}", flush=True)
-    history = History()
+    retention_millis = 1000 * (arguments.key_retention or inf)
+    history = History(has_archive=arguments.archive, is_upgraded=bool(arguments.upgrade_from), key_retention_millis=retention_millis)
     # A full collection visits the whole history and stops every client thread, which would count as the nodes' delay.
     gc.disable()
     try:

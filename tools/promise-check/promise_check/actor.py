@@ -10,17 +10,24 @@ from threading import Event
 from .client import TIMEOUT_SECONDS
 from .cluster import Cluster
 from .history import Call, CallKind, Json
-from .ledger import ACCOUNTS
+from .ledger import ACCOUNTS, CURRENCIES
+from .operations import get_operation_name
 
 RESOLVE_ROUTE = "POST /v1/ledger/resolve"
 RECORDS_ROUTE = "GET /v1/shards/{shard}/records"
 BALANCE_ROUTE = "GET /v1/ledger/accounts/{account}"
+FEED_ROUTE = "GET /v1/ledger/events"
 WRITER_COUNT = 16
 ZIPF_WEIGHTS = [1 / account for account in ACCOUNTS]
 
 
 def get_write_route(write: Json) -> str:
-    return f"POST /v1/ledger/{'deposits' if 'account' in write else 'transfers'}"
+    return f"POST /v1/ledger/{get_operation_name(write).replace('_', '-').removesuffix('s')}s"
+
+
+def alter_write(write: Json) -> Json:
+    """Returns `write` with another payload."""
+    return write | ({"amount": write["amount"] + 1} if "amount" in write else {"memo": "AAAA" + write["memo"]})
 
 
 @dataclass
@@ -31,6 +38,7 @@ class SharedState:
     # Every write that has a request ID, whether or not its writer sent it.
     prepared_writes: list[Json] = field(default_factory=list)
     keyed_writes: list[Json] = field(default_factory=list)
+    holds: list[Json] = field(default_factory=list)
     tail_offsets: Counter[int] = field(default_factory=Counter)
 
 
@@ -59,6 +67,26 @@ class Actor(ABC):
         return self.send_call(kind, get_write_route(write), write)
 
     def create_payment(self) -> Json:
+        """A quarter of the payments may have a currency, and those may be withdrawals or have several legs."""
+        payment = self._create_plain_payment()
+        if not self.shared.cluster.has_current_ledger.is_set() or self.random.random() < 0.75:
+            return payment
+        if "debitAccount" in payment and self.random.random() < 0.6:
+            del payment["creditAccount"]
+            payment["legs"] = self.create_legs(payment["debitAccount"], payment.pop("amount") + 100)
+        elif "account" in payment and self.random.random() < 0.3:
+            payment["operation"] = "withdrawal"
+        return payment | self.choose_currency()
+
+    def create_legs(self, payer: int, max_sum: int) -> list[Json]:
+        payees = self.random.choices([other for other in ACCOUNTS if other != payer], k=self.random.choice([1, 2, 3, 16]))
+        return [{"creditAccount": payee, "amount": self.random.randint(1, max_sum // len(payees))} for payee in payees]
+
+    def choose_currency(self) -> Json:
+        currency = self.random.choice(CURRENCIES)
+        return {"currency": currency} if currency and self.shared.cluster.has_current_ledger.is_set() else {}
+
+    def _create_plain_payment(self) -> Json:
         account, amount = self.choose_account(), self.random.randint(1, 10**6)
         if self.random.random() < 0.1:
             return {"account": account, "amount": amount}

@@ -1,21 +1,22 @@
 """What the checks derive from a history: each shard's log, and the ledger that it produces."""
 
 from base64 import b64decode
-from collections import defaultdict
+from collections import Counter, defaultdict
 from functools import cached_property
 from itertools import islice
 from typing import NamedTuple
 
 from .history import Call, History, Json, PaymentKey, get_record_key
-from .ledger import ACCOUNTS, SHARD_COUNT, ShardModel, encode_payload, get_shard
+from .ledger import SHARD_COUNT, ShardModel, get_hold_key
+from .operations import encode_payload
+
+# The final reads end within this time after the last record.
+FINAL_READS_MILLIS = 3600 * 1000
 
 
 class Replay(NamedTuple):
-    """`balances[account][n]` is the balance after the first n records of the shard."""
-
     model: ShardModel
     results: list[str]
-    balances: dict[int, list[int]]
 
 
 class Analysis:
@@ -70,11 +71,33 @@ class Analysis:
         return dict(calls)
 
     @cached_property
-    def credit_positions(self) -> dict[tuple[int, int], tuple[int, int]]:
-        """Maps the shard and offset of each credited transfer to those of its credit."""
+    def void_times(self) -> dict[PaymentKey, float]:
+        """When the first void of each hold was sent."""
+        voids = [call for call in self.history.calls if call.request.get("operation") == "void"]
+        return {get_hold_key(call.request): call.start for call in sorted(voids, key=lambda call: -call.start)}
+
+    @cached_property
+    def max_trim_offsets(self) -> Counter[int]:
+        """The highest trim offset that was requested on each shard."""
+        offsets: Counter[int] = Counter()
+        for request in (call.request for call in self.history.calls if "beforeOffset" in call.request):
+            offsets[request["shard"]] = max(offsets[request["shard"]], request["beforeOffset"])
+        return offsets
+
+    @cached_property
+    def credit_positions(self) -> dict[tuple[int, int], list[tuple[int, int]]]:
+        """Maps the shard and offset of each transfer to those of its credits."""
+        positions = defaultdict(list)
+        for credit_position, transfer_position in self.transfer_positions.items():
+            positions[transfer_position].append(credit_position)
+        return dict(positions)
+
+    @cached_property
+    def transfer_positions(self) -> dict[tuple[int, int], tuple[int, int]]:
+        """Maps the shard and offset of each posted credit to those of its transfer."""
         origins = {credit: origin for replay in self.replays for credit, origin in replay.model.owed_credits.items()}
         return {
-            (credit.source_shard, origins[credit].transfer_offset): (shard, offset)
+            (shard, offset): (credit.source_shard, origins[credit].transfer_offset)
             for shard, replay in enumerate(self.replays)
             for credit, offset in replay.model.posted_credits.items()
             if credit in origins
@@ -97,9 +120,7 @@ class Analysis:
         return [self._replay_log(shard) for shard in range(SHARD_COUNT)]
 
     def _replay_log(self, shard: int) -> Replay:
-        replay = Replay(ShardModel(shard), [], {account: [0] for account in ACCOUNTS if get_shard(account) == shard})
-        for record in self.logs[shard].values():
-            replay.results.append(replay.model.apply_payload(b64decode(record["payload"])))
-            for account, balances in replay.balances.items():
-                balances.append(replay.model.balances[account])
-        return replay
+        model, records = ShardModel(shard), self.logs[shard].values()
+        results = [model.apply_record(record) for record in records]
+        model.expire_holds(max((record["timestampMillis"] for record in records), default=0) + FINAL_READS_MILLIS)
+        return Replay(model, results)

@@ -2,17 +2,19 @@
 
 import json
 import shutil
+import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .actor import Actor
-from .cluster import Cluster
+from .cluster import ARCHIVE_LOCATION, Cluster
 from .final_reads import ShardReader
 from .history import NO_REPLY, Call, History, Restore
 from .ledger import SHARD_COUNT
 
 SAMPLE_CALL_COUNT = 4000
+BACKUP_LOCATION = "backups"
 
 
 class BackupTaker(Actor):
@@ -22,27 +24,48 @@ class BackupTaker(Actor):
         cluster, start = self.shared.cluster, time.monotonic()
         option = self.random.choice(["", "--keep-checkpoint"])
         try:
-            output = cluster.run_command(f"backup create --json --to {cluster.directory / 'backups'} {option}")
+            output = cluster.run_command(f"backup create --json --to {cluster.directory / BACKUP_LOCATION} {option}")
             status, reply = 200, json.loads(output)
         except RuntimeError as error:
             status, reply = NO_REPLY, {"error": "backup failed", "message": str(error)}
-        cluster.history.calls.append(Call("backup", 0, start, time.monotonic(), {}, status, reply))
+        cluster.history.calls.append(Call("backup", 0, start, time.monotonic(), {"location": BACKUP_LOCATION}, status, reply))
         self.shared.stopped.wait(self.random.uniform(2, 10))
 
 
+class ArchiveFollower(Actor):
+    """Runs `backup create --follow`, and kills it at a random time. Its last backup counts from its start."""
+
+    def run_step(self) -> None:
+        cluster, start = self.shared.cluster, time.monotonic()
+        command = cluster.build_command(f"backup create --follow --json --to {cluster.directory / ARCHIVE_LOCATION}")
+        with (
+            open(cluster.directory / "follower.log", "a") as log_file,
+            subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log_file, text=True) as process,
+        ):
+            self.shared.stopped.wait(self.random.uniform(5, 30))
+            process.kill()
+            lines = process.communicate()[0].splitlines()
+        if lines:
+            request = {"location": ARCHIVE_LOCATION}
+            cluster.history.calls.append(Call("backup", 0, start, time.monotonic(), request, 200, json.loads(lines[-1])))
+
+
 def restore_backups(original: Cluster, random: Random) -> None:
-    """Restores the last backup and an earlier one, each on three nodes. The nodes of `original` are stopped.
+    """Restores the last backup, an earlier one and the archive's last, each on three nodes. `original` is stopped.
 
     The earlier backup is the last one of the old release, or a random one if there was no upgrade.
     """
-    backups = original.history.select_successes("backup")
+    successes = original.history.select_successes("backup")
+    backups = [backup for backup in successes if backup.request["location"] == BACKUP_LOCATION]
+    archived_backups = [backup for backup in successes if backup.request["location"] == ARCHIVE_LOCATION]
     if not backups:
         raise RuntimeError("no backup succeeded")
-    source = original.directory / "backups"
     old_backups = [backup for backup in backups[:-1] if backup.end < original.upgrade_time]
     earlier_backups = old_backups[-1:] or random.sample(backups[:-1], min(1, len(backups) - 1))
-    for backup in [backups[-1], *earlier_backups]:
-        cluster = Cluster(original.directory / "restored", original.base_port, History(), None, node_count=3)
+    for backup in [backups[-1], *earlier_backups, *archived_backups[-1:]]:
+        source = original.directory / backup.request["location"]
+        history = History(key_retention_millis=original.history.key_retention_millis)
+        cluster = Cluster(original.directory / "restored", original.base_port, history, None, node_count=3)
         original.history.restores.append(Restore(backup, cluster.history))
         with cluster.run_nodes(f"--restore-from {source} --backup {backup.reply['backup']}"):
             cluster.wait_until_credited()

@@ -7,20 +7,25 @@ from itertools import pairwise
 
 from .analysis import Analysis
 from .history import NO_REPLY, Call, PaymentKey, RequestId
-from .key_checks import check_key_lookups, check_key_verdicts, check_keys_applied_once
-from .ledger import CREDIT, FIRST_STREAM_EPOCH, SHARD_COUNT, decode_result, encode_payload, get_shard
+from .key_checks import check_key_expiry, check_key_lookups, check_key_verdicts, check_keys_applied_once
+from .ledger import FIRST_STREAM_EPOCH, SHARD_COUNT, get_balance_key, get_shard
 from .ledger_checks import check_credit_origins, check_ledger
+from .operations import decode_result, encode_payload, is_credit
 from .restore_checks import check_reopened_keys, check_restored_ledger, check_restored_records, check_restored_verdicts
+from .statement_checks import check_feed, check_statements, find_statement_length
 
 Check = Callable[[Analysis], Iterator[str]]
 
 MAX_WRITE_GAP_SECONDS = 5
 MAX_STATUS_SECONDS = 1
+READ_KINDS = ("balance", "records", "statement")
 DOCUMENTED_ERRORS = {
     "admin": [(428, "CONDITION_REQUIRED")],
     "altered_write": [(409, "PAYLOAD_MISMATCH")],
-    "keyed_write": [(409, "PAYLOAD_MISMATCH")],
-    "keyed_lookup": [(404, "NOT_FOUND")],
+    "keyed_write": [(409, "PAYLOAD_MISMATCH"), (410, "KEY_EXPIRED")],
+    "keyed_lookup": [(404, "NOT_FOUND"), (410, "KEY_EXPIRED")],
+    "keyed_resolve": [(410, "KEY_EXPIRED")],
+    "feed": [(410, "OFFSET_TRIMMED")],
     "records": [(410, "OFFSET_TRIMMED")],
     "long_poll": [(410, "OFFSET_TRIMMED")],
     "change": [(409, "FENCED"), (409, "CONFLICT")],
@@ -90,7 +95,7 @@ def check_payments(analysis: Analysis) -> Iterator[str]:
     request_ids_by_payload: dict[bytes, str] = {}
     for request_id, record in analysis.records_by_id.items():
         payload = b64decode(record["payload"])
-        if payload[0] == CREDIT:
+        if is_credit(record):
             continue
         write = analysis.first_writes.get(request_id)
         if write is None or encode_payload(write.request) != payload:
@@ -102,8 +107,8 @@ def check_payments(analysis: Analysis) -> Iterator[str]:
 def check_linearizability(analysis: Analysis) -> Iterator[str]:
     """Each call observes a log length at or above those of all calls that ended before it started.
 
-    A balance may match several lengths. The lowest valid one constrains later calls least, so no search is needed.
-    A reply with `credited` also observes the credit in the log of the payee's shard.
+    An account or a statement may match several lengths. The lowest valid one constrains later calls least, so no search is needed.
+    A reply with `credited` also observes each credit in the log of its payee's shard.
     """
     calls = [call for call in analysis.history.calls if _find_observed_shard(call) is not None]
     events = sorted(
@@ -119,10 +124,10 @@ def check_linearizability(analysis: Analysis) -> Iterator[str]:
             min_lengths[index] = observed_lengths[shard]
             continue
         min_length = min_lengths.pop(index)
-        if call.kind not in ("balance", "records") and call.status == 200:
+        if call.kind not in READ_KINDS and call.status == 200:
             length = call.reply["offset"] + 1
-            if call.reply.get("credited") and (position := analysis.credit_positions.get((shard, length - 1))):
-                credit_shard, credit_offset = position
+            positions = analysis.credit_positions.get((shard, length - 1), []) if call.reply.get("credited") else []
+            for credit_shard, credit_offset in positions:
                 observed_lengths[credit_shard] = max(observed_lengths[credit_shard], credit_offset + 1)
         else:
             if call.request_id in analysis.records_by_id and RequestId.parse(call.request_id).shard == shard:
@@ -143,7 +148,7 @@ def _find_observed_shard(call: Call) -> int | None:
         return get_shard(call.payment_key[0]) if call.status == 404 or "offset" in call.reply else None
     if call.status != 200:
         return None
-    if call.kind == "balance":
+    if call.kind == "balance" or (call.kind == "statement" and "before" not in call.request):
         return get_shard(call.request["account"])
     if call.kind == "records":
         return int(call.request["shard"])
@@ -158,10 +163,9 @@ def _find_read_length(analysis: Analysis, read: Call, shard: int, min_length: in
         return min_length if record is None or record["offset"] >= min_length else None
     if read.kind == "records":
         return int(read.reply["endOffset"]) if read.reply["endOffset"] >= min_length else None
-    try:
-        return analysis.replays[shard].balances[read.request["account"]].index(read.reply["balance"], min_length)
-    except ValueError:
-        return None
+    if read.kind == "statement":
+        return find_statement_length(analysis, read, min_length)
+    return analysis.replays[shard].model.find_read_length(get_balance_key(read.request), read.reply, min_length)
 
 
 def check_minority_refusal(analysis: Analysis) -> Iterator[str]:
@@ -172,7 +176,7 @@ def check_minority_refusal(analysis: Analysis) -> Iterator[str]:
     for interval in analysis.history.select_intervals("no_quorum"):
         for call in analysis.history.calls:
             if call.status in (200, 404) and interval.contains_call(call):
-                is_read = call.kind in ("balance", "records") or call.status == 404
+                is_read = call.kind in READ_KINDS or call.status == 404
                 is_new = call.outcome and first_starts[_get_identity(call)] > interval.start
                 if is_read or (is_new and not call.reply.get("sessionClosed")):
                     yield f"nodes={interval.nodes} had no majority during {call}"
@@ -224,6 +228,13 @@ def check_trims(analysis: Analysis) -> Iterator[str]:
             continue
         if offset >= requested_offsets[shard]:
             yield f"no trim of offset={offset} was requested before {call}"
+
+
+def check_archived_reads(analysis: Analysis) -> Iterator[str]:
+    """With an archive, no read ends at a trim."""
+    for call in analysis.history.calls if analysis.history.has_archive else []:
+        if "OFFSET_TRIMMED" in (call.reply.get("error"), call.reply.get("postingError")) or call.reply.get("historyCut") == "trim":
+            yield f"the archive lacks a record of {call}"
 
 
 def check_delayed_changes(analysis: Analysis) -> Iterator[str]:
@@ -283,11 +294,15 @@ CHECKS: list[Check] = [
     check_keys_applied_once,
     check_key_verdicts,
     check_key_lookups,
+    check_key_expiry,
+    check_statements,
+    check_feed,
     check_linearizability,
     check_minority_refusal,
     check_fencing,
     check_errors,
     check_trims,
+    check_archived_reads,
     check_delayed_changes,
     check_restored_records,
     check_restored_ledger,

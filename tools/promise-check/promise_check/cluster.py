@@ -6,10 +6,12 @@ import shutil
 import signal
 import socket
 import subprocess
+import sys
 import time
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from itertools import count
 from math import inf
 from pathlib import Path
 from threading import Event
@@ -18,6 +20,7 @@ from .client import RecordingClient
 from .history import LoadEvent, History, Interval, IntervalKind, Json
 
 LAUNCHER = Path(__file__).resolve().parents[3] / "bin" / "fencelog"
+ARCHIVE_LOCATION = "archive"
 WAIT_TIMEOUT_SECONDS = 120
 COMMAND_TIMEOUT_SECONDS = 600
 
@@ -58,7 +61,10 @@ class Cluster:
         self.launcher = old_launcher or LAUNCHER
         self.upgrade_time = -inf
         self.heavy_load_requested = Event()
+        # Set once every shard runs this release's ledger.
+        self.has_current_ledger = Event()
         self.base_port = base_port
+        self._node_ids = count(node_count + 1)
         self._cluster_id = ""
 
     def create_client(self) -> RecordingClient:
@@ -73,8 +79,11 @@ class Cluster:
         self.launcher = LAUNCHER
         self.upgrade_time = time.monotonic()
 
+    def build_command(self, arguments: str) -> list[str]:
+        return [str(self.launcher), *arguments.split(), "--dir", str(self.directory)]
+
     def run_command(self, arguments: str) -> str:
-        command = [str(self.launcher), *arguments.split(), "--dir", str(self.directory)]
+        command = self.build_command(arguments)
         result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
         if result.returncode != 0:
             raise RuntimeError(f"`fencelog {arguments}` exited {result.returncode}: {result.stdout}{result.stderr}")
@@ -89,6 +98,11 @@ class Cluster:
             yield
         finally:
             self.run_command("cluster down")
+
+    def configure_archive(self) -> None:
+        with self.stop_nodes(self.nodes, signal.SIGTERM), open(self.directory / "cluster.yaml", "a") as config_file:
+            print(f"archive: {self.directory / ARCHIVE_LOCATION}", file=config_file)
+        self.wait_until_healthy()
 
     def fetch_statuses(self) -> list[Json]:
         client = self.create_client()
@@ -173,10 +187,31 @@ class Cluster:
         path.write_text("0")
 
     def replace_node(self, old_node: int) -> None:
-        new_node = max(self.nodes) + 1
+        new_node = next(self._node_ids)
         with self.record_interval("node_down", [old_node]):
             self.run_command(f"node replace {old_node} {new_node} --wait {WAIT_TIMEOUT_SECONDS}s")
             self.nodes = [node for node in self.nodes if node != old_node] + [new_node]
+
+    def add_nodes(self, node_count: int, fault: Callable[[], None]) -> None:
+        new_nodes = [next(self._node_ids) for _ in range(node_count)]
+        self._change_nodes("add", new_nodes, fault)
+        self.nodes = self.nodes + new_nodes
+
+    def remove_nodes(self, old_nodes: list[int], fault: Callable[[], None]) -> None:
+        with self.record_interval("node_down", old_nodes):
+            self._change_nodes("remove", old_nodes, fault)
+            self.nodes = [node for node in self.nodes if node not in old_nodes]
+
+    def _change_nodes(self, action: str, nodes: list[int], fault: Callable[[], None]) -> None:
+        """Runs one command for all `nodes` beside `fault`, which may make the cluster refuse it. It is then repeated."""
+        arguments = f"node {action} {' '.join(map(str, nodes))} --wait {WAIT_TIMEOUT_SECONDS}s"
+        with ThreadPoolExecutor(1) as executor:
+            change = executor.submit(self.run_command, arguments)
+            fault()
+        if error := change.exception():
+            print(f"repeating after: {error}", file=sys.stderr)
+            self.wait_until_healthy()
+            self.run_command(arguments)
 
     def wipe_data(self, node: int) -> None:
         self.count_load_event("wipes", self.nodes)

@@ -37,6 +37,7 @@ class FaultInjector:
             self.roll_back_minority,
             self.lose_only_reachable_copy,
             self.replace_node,
+            self.grow_and_shrink,
         ]
         start = time.monotonic()
         remaining_faults: list[Fault] = []
@@ -56,6 +57,7 @@ class FaultInjector:
         print("upgrade_nodes", file=sys.stderr)
         with cluster.record_restart_outage(cluster.nodes), cluster.stop_nodes(cluster.nodes, signal.SIGTERM):
             cluster.switch_release()
+        cluster.wait_until_healthy()
 
     def inject_heavy_load_faults(self) -> None:
         """Has a trim, a SIGKILL of all nodes and a wipe of a minority occur while every node is under heavy load."""
@@ -176,6 +178,21 @@ class FaultInjector:
         with self._cluster.stop_nodes(nodes[1:2]):
             self._cluster.replace_node(nodes[0])
         self._cluster.wait_until_healthy()
+
+    def grow_and_shrink(self, nodes: list[int]) -> None:
+        """Adds two nodes in one change, and removes two of the seven in another. One node is killed during each."""
+        cluster = self._cluster
+
+        def kill_node() -> None:
+            time.sleep(self._random.uniform(2, 8))
+            with cluster.stop_nodes(nodes[:1]):
+                self._sleep_randomly()
+
+        cluster.wait_until_healthy()
+        cluster.add_nodes(2, kill_node)
+        cluster.wait_until_healthy()
+        cluster.remove_nodes(self._random.sample([node for node in cluster.nodes if node != nodes[0]], 2), kill_node)
+        cluster.wait_until_healthy()
 
     @contextmanager
     def _isolate_nodes(self, minority: list[int]) -> Iterator[None]:

@@ -2,11 +2,11 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE
+from .actor import BALANCE_ROUTE, FEED_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE
 from .cluster import Cluster, wait_until
 from .history import Call, CallKind, Json, RequestId
 from .keys import build_keyed_call, select_keyed_writes
-from .ledger import ACCOUNTS, SHARD_COUNT, get_shard
+from .ledger import ACCOUNTS, CURRENCIES, SHARD_COUNT, get_shard
 
 
 class ShardReader:
@@ -15,6 +15,7 @@ class ShardReader:
         self._nodes = cluster.nodes
         self._client = cluster.create_client()
         self._shard = shard
+        self._has_archive = cluster.history.has_archive
         request_ids = sorted({call.request_id for call in calls} - {""})
         self._request_ids = [text for text in request_ids if RequestId.parse(text).shard == shard]
         keyed_writes = select_keyed_writes(calls).items()
@@ -30,13 +31,20 @@ class ShardReader:
     def read_state(self, node: int) -> None:
         shard = {"shard": self._shard}
         bounds = self._fetch_reply("admin", node, "GET /v1/shards/{shard}", shard)
-        offset = bounds["trimOffset"]
+        offset = 0 if self._has_archive else bounds["trimOffset"]
         while offset < bounds["endOffset"]:
             page = self._fetch_reply("records", node, RECORDS_ROUTE, shard | {"from": offset, "limit": 2000})
             offset = max(offset + 1, page["nextOffset"])
         for account in ACCOUNTS:
             if get_shard(account) == self._shard:
-                self._fetch_reply("balance", node, BALANCE_ROUTE, {"account": account})
+                for currency in ({"currency": currency} if currency else {} for currency in CURRENCIES):
+                    self._fetch_reply("balance", node, BALANCE_ROUTE, {"account": account} | currency)
+
+    def read_feed(self, cursor: str) -> None:
+        reply: Json = {}
+        while reply.get("hasMore", True):
+            reply = self._fetch_reply("feed", self._nodes[0], FEED_ROUTE, {"cursor": cursor, "limit": 2000})
+            cursor = reply.get("nextCursor") or reply["resumeCursor"]
 
     def read_verdicts(self, node: int, keyed_kind: CallKind) -> None:
         """Reads the share of the verdicts that belongs to `node`, those of keys by calls of `keyed_kind`."""
@@ -66,3 +74,4 @@ def read_final_state(cluster: Cluster) -> None:
     readers = [ShardReader(cluster, shard, cluster.history.calls) for shard in range(SHARD_COUNT)]
     with ThreadPoolExecutor(SHARD_COUNT) as executor:
         list(executor.map(ShardReader.read_replicas, readers))
+    readers[0].read_feed(cluster.history.select_successes("feed")[-1].reply["nextCursor"])

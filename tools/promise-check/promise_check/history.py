@@ -3,9 +3,12 @@
 import gzip
 import json
 import re
+import time
 from dataclasses import asdict, dataclass, field
+from math import inf
 from pathlib import Path
 from typing import Any, Literal, NamedTuple
+from uuid import UUID
 
 Json = dict[str, Any]
 CallKind = Literal[
@@ -28,6 +31,8 @@ CallKind = Literal[
     "keyed_batch",
     "reopened_write",
     "backup",
+    "statement",
+    "feed",
 ]
 IntervalKind = Literal["load", "outage", "no_quorum", "node_down"]
 LoadEvent = Literal["kills", "wipes", "trims"]
@@ -36,6 +41,7 @@ LoadEvent = Literal["kills", "wipes", "trims"]
 PaymentKey = tuple[int, str]
 
 NO_REPLY = 0
+ULID_DIGITS = "0123456789abcdefghjkmnpqrstvwxyz"
 UUID_OR_ULID = re.compile(r"[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}|[0-7][0-9a-hjkmnp-tv-z]{25}", re.IGNORECASE)
 
 
@@ -49,6 +55,16 @@ def get_paying_account(request: Json) -> int:
 
 def get_record_key(record: Json) -> PaymentKey:
     return int(record["key"]), normalize_key(record["idempotencyKey"])
+
+
+def get_key_time(request: Json) -> float:
+    """Returns the earlier of `createdAtMillis` and the time in a UUIDv7 or ULID, or infinity without either."""
+    key, times = request["idempotencyKey"].lower(), [request.get("createdAtMillis", inf)]
+    if UUID_OR_ULID.fullmatch(key) and "-" not in key:
+        times.append(sum(ULID_DIGITS.index(digit) << 5 * index for index, digit in enumerate(reversed(key[:10]))))
+    elif UUID_OR_ULID.fullmatch(key) and key[14] == "7":
+        times.append(UUID(key).int >> 80)
+    return float(min(times))
 
 
 class RequestId(NamedTuple):
@@ -89,6 +105,10 @@ class Call:
     @property
     def is_refused_by_closed_shard(self) -> bool:
         return self.status == 503 and "keys reconcile" in self.reply.get("message", "")
+
+    @property
+    def is_expired(self) -> bool:
+        return self.reply.get("error") == "KEY_EXPIRED"
 
     @property
     def is_answered(self) -> bool:
@@ -138,6 +158,14 @@ class History:
     # Events that occurred under heavy load. They measure coverage; no promise depends on them.
     load_events: list[LoadEvent] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
+    has_archive: bool = False
+    is_upgraded: bool = False
+    key_retention_millis: float = inf
+    # The Unix time at which the monotonic clock was 0.
+    origin_seconds: float = field(default_factory=lambda: time.time() - time.monotonic())
+
+    def convert_to_unix_millis(self, monotonic_seconds: float) -> float:
+        return 1000 * (self.origin_seconds + monotonic_seconds)
 
     def select_successes(self, kind: CallKind) -> list[Call]:
         return [call for call in self.calls if call.kind == kind and call.status == 200]
@@ -150,4 +178,4 @@ class History:
             output.writelines(json.dumps(asdict(interval)) + "\n" for interval in self.intervals)
             output.writelines(json.dumps(asdict(call)) + "\n" for call in self.calls)
         for backup, history in self.restores:
-            history.write_file(path.with_name(f"restore-{backup.reply['backup']}-{path.name}"))
+            history.write_file(path.with_name(f"restore-{backup.request['location']}-{backup.reply['backup']}-{path.name}"))

@@ -1,14 +1,14 @@
 """The promises of the ledger. Each function yields a description of every violation."""
 
-from base64 import b64decode
 from collections.abc import Iterator
 
 from .analysis import Analysis
-from .ledger import decode_origin, decode_result
+from .ledger import decode_origin
+from .operations import decode_result
 
 
 def check_ledger(analysis: Analysis) -> Iterator[str]:
-    """Results follow from the log, and each cross-shard transfer is credited exactly once."""
+    """Results follow from the log, so each hold ends once. Each leg to another shard is credited exactly once."""
     for log, replay in zip(analysis.logs, analysis.replays, strict=True):
         for record, expected_result in zip(log.values(), replay.results, strict=True):
             if decode_result(record) != expected_result:
@@ -26,5 +26,5 @@ def check_credit_origins(analysis: Analysis) -> Iterator[str]:
         for credit, offset in replay.model.posted_credits.items():
             record = records[offset]
             origin = analysis.replays[credit.source_shard].model.owed_credits.get(credit)
-            if record["requestId"].startswith("shard:") and decode_origin(b64decode(record["payload"])) != origin:
+            if record["requestId"].startswith("shard:") and decode_origin(record) != origin:
                 yield f"expected {origin} in record={record}"

@@ -5,12 +5,14 @@ from hashlib import sha256
 
 from .history import Json
 
-PREFIX_BYTES = 128
+# More than the longest operation.
+PREFIX_BYTES = 1024
+MEMO_PREFIX_LENGTH = 128
 
 
 def expand_memo(request: Json) -> Json:
-    """Returns `request` as it is sent. With `memoRepeats`, the base64 text of `memo` must have no padding."""
-    expanded = request.copy()
+    """Returns `request` as it is sent, without `operation`. With `memoRepeats`, the base64 text of `memo` must have no padding."""
+    expanded = {name: value for name, value in request.items() if name != "operation"}
     if "memoRepeats" in expanded:
         expanded["memo"] *= expanded.pop("memoRepeats")
     return expanded
@@ -24,3 +26,6 @@ def shorten_payload(payload: bytes) -> bytes:
 def shorten_records(reply: Json) -> None:
     for record in reply.get("records", []):
         record["payload"] = b64encode(shorten_payload(b64decode(record["payload"]))).decode()
+    for event in reply.get("events", []):
+        if "memo" in event:
+            event["memo"] = event["memo"][:MEMO_PREFIX_LENGTH]

@@ -1,14 +1,14 @@
 """The promises of a backup. Each function yields a description of every violation."""
 
-from base64 import b64decode
 from collections.abc import Iterator
 from itertools import pairwise
 
 from .analysis import Analysis
 from .history import Call
-from .key_checks import matches_record
-from .ledger import CREDIT, get_shard
+from .key_checks import check_key_expiry, matches_record
+from .ledger import get_balance_key, get_shard
 from .ledger_checks import check_ledger
+from .operations import is_credit
 
 ANSWER_FIELDS = ["outcome", "offset", "result", "error"]
 
@@ -21,7 +21,7 @@ def check_restored_records(analysis: Analysis) -> Iterator[str]:
             length = next((index for index in range(len(log)) if log.get(index) != original_log.get(index)), len(log))
             prefix_lengths.append(length)
             for offset, record in log.items():
-                if offset >= length and b64decode(record["payload"])[0] != CREDIT:
+                if offset >= length and not is_credit(record):
                     yield f"backup={backup.reply['backup']}: the original log differs at or before record={record}"
         for call in analysis.history.calls:
             is_acknowledged = call.outcome == "committed" and "offset" in call.reply and call.end < backup.start
@@ -34,8 +34,8 @@ def check_restored_ledger(analysis: Analysis) -> Iterator[str]:
     for backup, restored in analysis.restores:
         yield from (f"backup={backup.reply['backup']}: {violation}" for violation in check_ledger(restored))
         for call in restored.history.select_successes("balance"):
-            account = call.request["account"]
-            expected_balance = restored.replays[get_shard(account)].model.balances[account]
+            model = restored.replays[get_shard(call.request["account"])].model
+            expected_balance = model.balances[get_balance_key(call.request)]
             if call.reply["balance"] != expected_balance:
                 yield f"backup={backup.reply['backup']}: expected balance={expected_balance} in {call}"
 
@@ -43,23 +43,26 @@ def check_restored_ledger(analysis: Analysis) -> Iterator[str]:
 def check_restored_verdicts(analysis: Analysis) -> Iterator[str]:
     """Request IDs and keys keep the verdicts that they had at the cut, and all others are refused."""
     for backup, restored in analysis.restores:
+        yield from (f"backup={backup.reply['backup']}: {violation}" for violation in check_key_expiry(restored))
         for call in restored.history.calls:
-            is_answer = call.kind in ("resolve", "keyed_write") and call.is_answered
+            is_answer = call.kind in ("resolve", "keyed_write") and call.is_answered and not call.is_expired
             if is_answer and not _is_valid_answer(analysis, restored, backup, call):
                 yield f"backup={backup.reply['backup']}: the original history contradicts {call}"
 
 
 def check_reopened_keys(analysis: Analysis) -> Iterator[str]:
-    """After `keys reconcile`, a restored key keeps its answer, and an absent one commits once."""
+    """After `keys reconcile`, a restored key keeps its answer, and an absent one commits once unless a void cancels it."""
     for backup, restored in analysis.restores:
         for calls in restored.keyed_calls.values():
-            for previous, call in pairwise(call for call in calls if call.is_answered):
+            for previous, call in pairwise(call for call in calls if call.is_answered and not call.is_expired):
                 if call.kind == "reopened_write" and not _is_valid_retry(restored, previous, call):
                     yield f"backup={backup.reply['backup']}: {call} contradicts {previous}"
 
 
 def _is_valid_retry(restored: Analysis, previous: Call, call: Call) -> bool:
     if previous.is_refused_by_closed_shard:
+        if call.outcome == "never":
+            return call.payment_key in restored.void_times
         return call.outcome == "committed" and call.reply["offset"] >= len(restored.logs[call.reply["shard"]])
     is_unchanged = all(call.reply.get(name) == previous.reply.get(name) for name in ANSWER_FIELDS)
     return is_unchanged and call.reply.get("duplicate") is not False

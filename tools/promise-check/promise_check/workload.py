@@ -8,8 +8,9 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from random import Random
 
-from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE, WRITER_COUNT, Actor, SharedState
-from .backups import BackupTaker
+from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE, WRITER_COUNT, Actor, SharedState, alter_write
+from .backups import ArchiveFollower, BackupTaker
+from .cards import CardWriter, FeedReader, StatementReader
 from .changes import CheckpointChanger, SettingChanger
 from .cluster import Cluster
 from .history import Call, Json, RequestId, get_paying_account
@@ -101,7 +102,7 @@ class Duplicator(Actor):
         if self.random.random() < 0.4:
             self.send_call("resolve", RESOLVE_ROUTE, {"requestId": write["requestId"]})
         elif self.send_write(write).outcome and self.random.random() < 0.1:
-            self.send_write(write | {"amount": write["amount"] + 1}, "altered_write")
+            self.send_write(alter_write(write), "altered_write")
 
 
 class Reader(Actor):
@@ -110,7 +111,7 @@ class Reader(Actor):
         if self.shared.prepared_writes and self.random.random() < 0.1:
             request["settle"] = self.choose_write()["requestId"]
         if self.random.random() < 0.7:
-            self.send_call("balance", BALANCE_ROUTE, request | {"account": self.choose_account()})
+            self.send_call("balance", BALANCE_ROUTE, request | {"account": self.choose_account()} | self.choose_currency())
         else:
             shard = self.random.randrange(SHARD_COUNT)
             offset = self.random.randint(0, self.shared.tail_offsets[shard])
@@ -189,6 +190,10 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
         CheckpointChanger(shared, shard=3),
         SettingChanger(shared),
         BackupTaker(shared),
+        *(CardWriter(shared) for _ in range(4)),
+        *(StatementReader(shared) for _ in range(2)),
+        FeedReader(shared),
+        *([ArchiveFollower(shared)] if cluster.history.has_archive else []),
     ]
     with ThreadPoolExecutor(len(actors)) as executor, cluster.record_interval("load"):
         futures = [executor.submit(actor.run_steps) for actor in actors]
