@@ -3,7 +3,7 @@ import os
 import signal
 import time
 
-from recovery_cluster import require, wait_until
+from server_cluster import require, wait_until
 
 
 def save_key_runs(cluster):

@@ -50,6 +50,7 @@ class RepeatedRecoveryTest {
     private final Path copiesDirectory;
     private final FencelogTransport log;
     private final KeyedLedgerClient ledger;
+    private final KeyedLedgerClient replays;
 
     private record Copy(int nodeId, Path directory) {}
 
@@ -66,6 +67,7 @@ class RepeatedRecoveryTest {
                 .deadline(Duration.ofMinutes(1))
                 .connectTransport();
         ledger = new KeyedLedgerClient(log);
+        replays = new KeyedLedgerClient(log.withReplays());
         ledger.deposit("funding", PAYER, 5000).join();
     }
 
@@ -272,7 +274,7 @@ class RepeatedRecoveryTest {
     void auditReportsAnOrphanThatItsDestinationHasLost() throws Exception {
         Copy payeeCopy = copyShard(PAYEE_SHARD);
         createOrphan();
-        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+        String creditId = getFirstOrphanId();
 
         restoreCopies(payeeCopy);
 
@@ -340,7 +342,7 @@ class RepeatedRecoveryTest {
     void laterOrphanDoesNotReportAnAcceptedLostOrphanAgain() throws Exception {
         Copy payeeCopy = copyShard(PAYEE_SHARD);
         createOrphan();
-        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+        String creditId = getFirstOrphanId();
         String repairKey = "repair:" + creditId;
         restoreCopies(payeeCopy);
         List<String> violationsBeforeRepair = runAudit().violations();
@@ -361,7 +363,7 @@ class RepeatedRecoveryTest {
     void repairIsUndoneAndRefusedOnceItsOrphanIsRegained() throws Exception {
         Copy unpaidCopy = copyShard(PAYEE_SHARD);
         createOrphan();
-        String repairKey = "repair:" + runAudit().orphanedCredits().get(0).requestId();
+        String repairKey = "repair:" + getFirstOrphanId();
         Copy paidCopy = copyShard(PAYEE_SHARD);
         restoreCopies(unpaidCopy);
         assertThatThrownBy(ledger.transfer(repairKey, PAYER, PAYEE, 1250)::join).hasMessageContaining("as a deposit");
@@ -369,19 +371,15 @@ class RepeatedRecoveryTest {
 
         restoreCopies(paidCopy);
 
-        assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).deposit(repairKey, PAYEE, 1250)::join)
-                .hasMessageContaining("is no lost orphan");
+        assertThatThrownBy(replays.deposit(repairKey, PAYEE, 1250)::join).hasMessageContaining("is no lost orphan");
         assertThat(getBalance(PAYEE)).isEqualTo(1250);
     }
 
     @Test
     void repairedCreditIsNotUnpaidOnceItsTransferIsRegained() throws Exception {
         Copy unpaidCopy = copyShard(PAYEE_SHARD);
-        Copy olderCopy = copyShard(PAYER_SHARD);
-        payTransfer("rent", PAYEE, 1250);
-        Copy newerCopy = copyShard(PAYER_SHARD);
-        restoreCopies(olderCopy);
-        String repairKey = "repair:" + runAudit().orphanedCredits().get(0).requestId();
+        Copy newerCopy = createRegainableOrphan();
+        String repairKey = "repair:" + getFirstOrphanId();
         restoreCopies(unpaidCopy);
         Copy unrepairedCopy = copyShard(PAYEE_SHARD);
         ledger.deposit(repairKey, PAYEE, 1250).join();
@@ -392,17 +390,14 @@ class RepeatedRecoveryTest {
         assertThat(postMissing(1, PAYEE, 1250)).isEqualTo(LedgerStatus.ALREADY_CREDITED);
         assertThat(getBalance(PAYEE)).isEqualTo(1250);
         restoreCopies(unrepairedCopy);
-        assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).deposit(repairKey, PAYEE, 1250)::join)
-                .hasMessageContaining("is no lost orphan");
+        assertThatThrownBy(replays.deposit(repairKey, PAYEE, 1250)::join).hasMessageContaining("is no lost orphan");
     }
 
     @Test
     void repairedOrphanIsNotPaidAgainAfterItsSourceHasLostItsKey() throws Exception {
         Copy unpaidCopy = copyShard(PAYEE_SHARD);
-        Copy payerCopy = copyShard(PAYER_SHARD);
-        payTransfer("rent", PAYEE, 1250);
-        restoreCopies(payerCopy);
-        String repairKey = "repair:" + runAudit().orphanedCredits().get(0).requestId();
+        Copy payerCopy = createOrphan();
+        String repairKey = "repair:" + getFirstOrphanId();
         restoreCopies(unpaidCopy);
         assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
                 .hasMessageContaining(repairKey);
@@ -411,13 +406,9 @@ class RepeatedRecoveryTest {
                 .hasMessageContaining(repairKey);
         copyShard(PAYEE_SHARD);
 
-        confirmCopies(payerCopy);
-        new ClusterAdmin(log)
-                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
-                .join();
+        confirmCopyAndSkipOrphans(payerCopy);
 
-        assertThatThrownBy(new KeyedLedgerClient(log.withReplays()).transfer("rent", PAYER, PAYEE, 1250)::join)
-                .hasMessageContaining("HISTORY_LOST");
+        assertThatThrownBy(replays.transfer("rent", PAYER, PAYEE, 1250)::join).hasMessageContaining("HISTORY_LOST");
         assertThat(getBalance(PAYEE)).isEqualTo(1250);
     }
 
@@ -439,10 +430,7 @@ class RepeatedRecoveryTest {
         Copy payerCopy = copyShard(PAYER_SHARD);
         payTransfer("rent", PAYEE, 1250);
         trimShard(PAYEE_SHARD);
-        confirmCopies(payerCopy);
-        new ClusterAdmin(log)
-                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
-                .join();
+        confirmCopyAndSkipOrphans(payerCopy);
         restoreCopies(unpaidCopy);
 
         assertThatThrownBy(ledger.transfer(getCorrectionPrefix() + "rent", PAYER, PAYEE, 1250)::join)
@@ -481,13 +469,9 @@ class RepeatedRecoveryTest {
     void equalMissingDebitsOfAnUnidentifiedOrphanArePostedOnce(boolean isCorrectionFirst) throws Exception {
         Copy payerCopy = copyShard(PAYER_SHARD);
         createOrphan();
-        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
+        String creditId = getFirstOrphanId();
         trimShard(PAYEE_SHARD);
-        confirmCopies(payerCopy);
-        new ClusterAdmin(log)
-                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
-                .join();
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
+        confirmCopyAndSkipOrphans(payerCopy);
         List<String> keys = List.of(getCorrectionPrefix() + "rent", creditId);
 
         replays.transfer(keys.get(isCorrectionFirst ? 0 : 1), PAYER, SUSPENSE_ACCOUNT, 1250)
@@ -503,11 +487,7 @@ class RepeatedRecoveryTest {
     @ParameterizedTest
     @ValueSource(longs = {PAYEE, OTHER_PAYEE})
     void regainedOrphanDisputesOnlyACorrectionThatPaysItsPayee(long creditAccount) throws Exception {
-        Copy payerCopy = copyShard(PAYER_SHARD);
-        Copy payeeCopy = copyShard(PAYEE_SHARD);
-        payTransfer("rent", PAYEE, 1250);
-        Copy creditedCopy = copyShard(PAYEE_SHARD);
-        restoreCopies(payerCopy, payeeCopy);
+        Copy creditedCopy = loseCreditedTransfer();
         payTransfer(getCorrectionPrefix() + "rent", creditAccount, 1250);
 
         restoreCopies(creditedCopy);
@@ -539,11 +519,7 @@ class RepeatedRecoveryTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void creditThatIsRegainedTwiceIsNotPaidAgain(boolean isCorrection) throws Exception {
-        Copy payerCopy = copyShard(PAYER_SHARD);
-        Copy payeeCopy = copyShard(PAYEE_SHARD);
-        payTransfer("rent", PAYEE, 1250);
-        Copy creditedCopy = copyShard(PAYEE_SHARD);
-        restoreCopies(payerCopy, payeeCopy);
+        Copy creditedCopy = loseCreditedTransfer();
         payTransfer((isCorrection ? getCorrectionPrefix() : "") + "rent", PAYEE, 1250);
         restoreCopies(creditedCopy);
 
@@ -557,8 +533,7 @@ class RepeatedRecoveryTest {
     @ValueSource(booleans = {false, true})
     void survivingCorrectionIsNotRepeatedUnderAnotherPrefix(boolean isCreditId) throws Exception {
         createOrphan();
-        String key =
-                isCreditId ? runAudit().orphanedCredits().get(0).requestId().toString() : "rent";
+        String key = isCreditId ? getFirstOrphanId() : "rent";
         String firstKey = getCorrectionPrefix() + key;
         postTransfer(firstKey, SUSPENSE_ACCOUNT, 1250);
 
@@ -574,11 +549,7 @@ class RepeatedRecoveryTest {
 
     @Test
     void correctionIsRefusedOnceItsOrphanHasReturned() throws Exception {
-        Copy payerCopy = copyShard(PAYER_SHARD);
-        Copy payeeCopy = copyShard(PAYEE_SHARD);
-        payTransfer("rent", PAYEE, 1250);
-        Copy creditedCopy = copyShard(PAYEE_SHARD);
-        restoreCopies(payerCopy, payeeCopy);
+        Copy creditedCopy = loseCreditedTransfer();
         restoreCopies(creditedCopy);
         payTransfer("later", PAYEE, 1);
         String key = getCorrectionPrefix() + "rent";
@@ -629,7 +600,6 @@ class RepeatedRecoveryTest {
         ledger.transfer("onward", PAYEE, OTHER_PAYEE, 1250).join();
         trimShard(PAYER_SHARD);
         confirmCopies(payeeCopy);
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
 
         assertThat(replays.transfer("onward", PAYEE, OTHER_PAYEE, 1250)
                         .handle((outcome, failure) -> outcome + " " + failure)
@@ -644,7 +614,6 @@ class RepeatedRecoveryTest {
     @Test
     void replayWithoutFundsKeepsItsKeyUnsettled() throws Exception {
         confirmCopies(copyShard(PAYER_SHARD));
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
 
         assertThatThrownBy(replays.transfer("rent", PAYER, PAYEE, 6000)::join)
                 .hasMessageContaining("lacks amount=6000");
@@ -655,19 +624,14 @@ class RepeatedRecoveryTest {
 
     @Test
     void replayOfAMissingDebitIsRefusedOnceItsTransferIsRegained() throws Exception {
-        Copy olderCopy = copyShard(PAYER_SHARD);
-        payTransfer("rent", PAYEE, 1250);
-        Copy newerCopy = copyShard(PAYER_SHARD);
-        restoreCopies(olderCopy);
-        String creditId = runAudit().orphanedCredits().get(0).requestId().toString();
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
-        long suspenseAccount = 2;
-        assertThat(replays.transfer(creditId, PAYER, suspenseAccount, 1250).join())
+        Copy newerCopy = createRegainableOrphan();
+        String creditId = getFirstOrphanId();
+        assertThat(replays.transfer(creditId, PAYER, SUSPENSE_ACCOUNT, 1250).join())
                 .isInstanceOf(LedgerOutcome.Posted.class);
 
         confirmCopies(newerCopy);
 
-        assertThatThrownBy(replays.transfer(creditId, PAYER, suspenseAccount, 1250)::join)
+        assertThatThrownBy(replays.transfer(creditId, PAYER, SUSPENSE_ACCOUNT, 1250)::join)
                 .hasMessageContaining("is no orphan");
         assertThat(getBalance(PAYER)).isEqualTo(3750);
     }
@@ -680,7 +644,6 @@ class RepeatedRecoveryTest {
         List<Leg> legs = List.of(new Leg(PAYEE, 900), new Leg(localPayee, 30), new Leg(OTHER_PAYEE, 5));
         ledger.postCredit(postLegs("order", legs)).join();
         confirmCopies(payerCopy);
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
 
         assertThatThrownBy(replays.transfer("order", PAYER, legs, "EUR")::join).hasMessageContaining("HISTORY_LOST");
         AuditReport report = runAudit();
@@ -758,7 +721,6 @@ class RepeatedRecoveryTest {
                                 .join())
                 .join();
         confirmCopies(payerCopy);
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
         assertThatThrownBy(replays.captureHold("clearing", PAYER, "auth", List.of(new Leg(PAYEE, 1250)), null)::join)
                 .hasMessageContaining("HISTORY_LOST");
 
@@ -777,7 +739,6 @@ class RepeatedRecoveryTest {
     @Test
     void closedShardExpiresNoHoldAndItsRefusedVoidCancelsNone() throws Exception {
         confirmCopies(copyShard(PAYER_SHARD));
-        KeyedLedgerClient replays = new KeyedLedgerClient(log.withReplays());
         assertThatThrownBy(replays.voidHold("reversal", PAYER, "auth")::join).hasMessageContaining("replay the hold");
         replays.placeHold("auth", PAYER, 100, Duration.ofMillis(1), null).join();
         replays.placeHold("abandoned", PAYER, 7, Duration.ofMillis(1), null).join();
@@ -801,19 +762,47 @@ class RepeatedRecoveryTest {
         return ledger.getAccount(account, "EUR").join().balance();
     }
 
-    private void createOrphan() throws Exception {
+    /** Returns the copy of the payer's shard that lacks the transfer. */
+    private Copy createOrphan() throws Exception {
         Copy payerCopy = copyShard(PAYER_SHARD);
         payTransfer("rent", PAYEE, 1250);
         restoreCopies(payerCopy);
+        return payerCopy;
     }
 
-    /** Both shards lose a transfer, which is then repeated. The payee's shard then returns to the original credit. */
-    private void regainReplayedCredit() throws Exception {
+    /** Returns a copy of the payer's shard that has the transfer. */
+    private Copy createRegainableOrphan() throws Exception {
+        Copy olderCopy = copyShard(PAYER_SHARD);
+        payTransfer("rent", PAYEE, 1250);
+        Copy newerCopy = copyShard(PAYER_SHARD);
+        restoreCopies(olderCopy);
+        return newerCopy;
+    }
+
+    /** Both shards lose a paid transfer. Returns a copy of the payee's shard that has its credit. */
+    private Copy loseCreditedTransfer() throws Exception {
         Copy payerCopy = copyShard(PAYER_SHARD);
         Copy payeeCopy = copyShard(PAYEE_SHARD);
         payTransfer("rent", PAYEE, 1250);
         Copy creditedCopy = copyShard(PAYEE_SHARD);
         restoreCopies(payerCopy, payeeCopy);
+        return creditedCopy;
+    }
+
+    private void confirmCopyAndSkipOrphans(Copy payerCopy) throws Exception {
+        confirmCopies(payerCopy);
+        new ClusterAdmin(log)
+                .skipOrphans(PAYER_SHARD, log.describe(PAYER_SHARD).join().generation())
+                .join();
+    }
+
+    private String getFirstOrphanId() {
+        return runAudit().orphanedCredits().get(0).requestId().toString();
+    }
+
+    /** A transfer that both shards have lost is repeated. The payee's shard then returns to the original credit. */
+    private void regainReplayedCredit() throws Exception {
+        Copy creditedCopy = loseCreditedTransfer();
         payTransfer("rent", PAYEE, 1250);
         restoreCopies(creditedCopy);
     }
