@@ -157,7 +157,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Release 0.4.0 on separate machines](separate-machines.md)
 - [The regression at peak](peak-regression.md)
 - [Stalls after the redesign](stalls-after-the-redesign.md)
-- [Measurements of 0.3.0 and 0.4.0](earlier-measurements.md)
+- [Measurements of 0.3.0, 0.4.0 and 1e01aa45](earlier-measurements.md)
 - [0.5.0 in development against 0.4.0](redesign-measurements.md)
 - [Release measurements](release-measurements.md)
 - [What the fixes of 0.5.0 cost at peak](cost-of-correctness-fixes.md)

@@ -1,4 +1,4 @@
-# Measurements of 0.3.0 and 0.4.0
+# Measurements of 0.3.0, 0.4.0 and 1e01aa45
 
 The commands and options are those of these releases.
 
@@ -248,3 +248,81 @@ At 25,000/s, on 24 cores of one machine whose other 8 cores had other work:
 | cores in all | 20 of 32 |
 | commit latency, p50 and p99.9 | 30 and 110 ms, in one run on an otherwise idle machine |
 | the same while other work takes about 7 cores | 32 and 116 ms |
+
+## Failover, surge and high load (1e01aa45)
+
+[These runs](redesign-measurements.md) have 1 million accounts and a 10 s warm-up. `surge` was timed for 20 s, and the capacity rows for 10 s, so they establish no sustained capacity.
+A star marks a run in which the host withheld 40 to 111 s of processor time. The other runs lost 14 s at most.
+
+| workload | measure, ms | 1e01aa45 | 0.4.0 | the model |
+| --- | --- | --- | --- | --- |
+| `kill`: 1,000 clients send the peak rate to random nodes, and a leading node is killed for 3 s | longest wait at the kill | 136, 77, 130 | 142, 116, 164 | |
+| | longest wait after the restart | 60, 72, 59 | 66, 60, 83 | |
+| `surge`: 400 clients step from 25,000 to 150,000 transfers/s | p50 | 13\*, 5.6\*, 3.0 | 7.4, no result, 4.9 | 0.94, 1.7\*, 0.85 |
+| | p99 | 49\*, 54\*, 12 | 74, no result, 54 | 2.6, 6.7\*, 1.3 |
+| | p99.9 | 61\*, 66\*, 33 | 122, no result, 112 | 4.2, 9.6\*, 3.0 |
+| `capacity-keys`: 64 clients commit 150,000 transfers/s with random keys | p50 | 3.0, 10\*, 9.3\* | 3.9, 3.8, no result | 0.88, one run without keys |
+| | p99 | 11, 32\*, 29\* | 8.3, 8.5, no result | 1.2 |
+| `capacity`: 64 clients commit 400,000 transfers/s, without keys | p50 | 8.6, 8.8, 6.3 | no result, 8.7, 9.0 | |
+| | p99 | 30, 33, 26 | no result, 40, 41 | |
+
+**`surge` misses its goal of 10 ms at p99.9, and no run at 400,000/s kept p99 under 20 ms.** The runs without a result were ended by the measurement's timeout.
+
+```sh
+benchmarks/targets.py kill -s new=. --short
+benchmarks/targets.py surge -s new=. -s model --short --override '{"durationSeconds":30}'
+benchmarks/targets.py capacity-keys -s new=. --short --rate 150000
+benchmarks/targets.py capacity -s new=. --short --rate 400000
+```
+
+## Eight cores
+
+**These figures are of 1e01aa45 and 0.4.0.** Since 0.5.0, nodes [use only C1](../docs/sizing.md#many-nodes-on-one-machine) on 8 cores, so they [restart sooner](bugs/restart-stall-on-eight-cores.md#results) than below, and commit more slowly.
+
+Five nodes and the generator share 8 cores. `benchmarks/targets.py ROW` runs a row. Three figures are runs that alternated between the releases.
+A single figure is one later run, of `c717e322`, on another machine and beside a sampler of processor time.
+In 1e01aa45, a stall after a restart counts from the start of the processes, and in 0.4.0 from a later moment, which favors 0.4.0.
+Stalls over 5 s break a promise, and those in cells with three figures are lower bounds. No run gave a wrong answer.
+
+| row | measure | 1e01aa45 | 0.4.0 |
+| --- | --- | --- | --- |
+| `8-cores` | p99 at peak, ms; the model has 3.7, 3.5, 5.2 | 9.1, 17, 24 | 49, 39, 66 |
+| `4-cores` | the same on 4 cores; the model has 3.1, 6.2, 4.9 | 116, 24,707, 618 | 282, 616, 402 |
+| `400-shards` | p50 at peak, ms | 319, 28, 56 | 881, 124, 204 |
+| `keys-overload` | longest stall, s | 0.4, 0.3, 0.6 | 5.5, 5.1, 3.9 |
+| `flood400` | longest stall, s | 1.3, 1.0, 2.2 | 5.1, 8.7, 4.9 |
+| `keys-restart` | longest stall, s | 6.4 | 4.6, 5.1, 10.7 |
+| `sessions-restart` | longest stall, s | 10.4 | 13.6, 14.4, 12.5 |
+| `power-loss` | longest stall, s | 4.98 | 5.3, 5.05, 5.2 |
+| `chaos:wiped-disk` | longest stall, s | 4.9 | 4.99, 7.3, 4.7 |
+| `chaos:old-disk` | longest stall, s | 7.3 | 4.99, 4.5, 5.1 |
+| `chaos:trimmed-verdicts` | longest stall, s | 4.6 | 5.4, 5.2, 6.2 |
+| `chaos:random`, each run with another seed | longest stall, s | 1.2, 20.3, 7.6 | 5.03, 5.2, 8.7 |
+| `chaos random --seed 9102` | longest stall, s; 0.4.0 ran on another machine | 9.7 | 6.7 |
+| `chaos:lock-stall` | longest wait, s | 1.7 | 1.5, 1.2, 1.7 |
+
+## Against peers (0.3.0)
+
+**This comparison is of 0.3.0, which delivered no credits.** It ran
+25,000 transfers/s from 4 clients, for 25 s after a 20 s warm-up. fencelog and Aeron alternated three times; the others ran once.
+[The peers](../benchmarks/peers/README.md) run on Java 25, and have no sessions, snapshots or overdraft check.
+
+| | p50 ms | p99 ms | p99.9 ms | maximum ms | server cores |
+| --- | --- | --- | --- | --- | --- |
+| fencelog | 1.14, 0.98, 1.00 | 2.3, 1.8, 1.9 | 4.3, 2.9, 4.9 | 12, 7.2, 9.0 | 5.8, 5.4, 5.5 |
+| Aeron Cluster, one log | 1.21, 1.23, 1.25 | 2.1, 2.1, 2.6 | 3.9, 4.4, 4.7 | 7.9, 9.9, 8.1 | 17.8, 17.8, 17.8 |
+| SOFAJRaft | 6.4 | 25 | 43 | 56 | 14.7 |
+| Apache Ratis | 21 | 35 | 42 | 66 | 10.8 |
+| Apache Kafka | 28 | 49 | 55 | 70 | 4.3 |
+
+![Commit latency of fencelog and four peers](latency-0.3.0.svg)
+
+fencelog 0.3.0 has the lowest median. **Aeron Cluster has the lower p99.9 and maximum in two rounds of three, and Kafka uses less CPU.**
+Aeron sets no affinity, which gave it no clear gain.
+
+With five writers, this disk flushes in 0.28 ms at p50 and 0.65 ms at p99.9. A commit takes one and a half flushes and four
+network hops, so the hardware allows a median of about 0.7 ms. `benchmarks/disk-roofline.sh` measures another disk.
+
+```sh
+benchmarks/compare.py --peer-java-home JDK_25    # writes the table and the plot to benchmarks/target
+```

@@ -2,7 +2,7 @@
 
 ## What was measured
 
-[The table](../docs/performance.md#eight-cores) is of `2f22b547` against `d44eb6f`. Backlogs alone no longer stall a shard. Restarts still do.
+[The table](earlier-measurements.md#eight-cores) is of `2f22b547` against `d44eb6f`. Backlogs alone no longer stall a shard. Restarts still do.
 The other `chaos` scenarios passed three times, except that one `paused-leader` run reached only 13,362 of its 50,000 uncommitted records.
 A fourth `wiped-disk` run stalled for 9.6 s. Under `keys-overload`, 17,000 to 28,000 transfers/s committed during the load, against 49,000 in the one run of 0.4.0 that passed.
 
