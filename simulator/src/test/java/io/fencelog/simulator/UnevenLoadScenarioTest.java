@@ -182,7 +182,7 @@ class UnevenLoadScenarioTest extends LoadScenario {
         load.setRate(SHARD, 2000);
         events.runFor(3000);
 
-        assertThat(load.measureP99Millis(1000)).isLessThan(600);
+        assertThat(load.measureP99Millis(1000)).isLessThan(400);
     }
 
     private void startLoad(Routing routing, int shardRate) {
