@@ -16,6 +16,9 @@ import java.util.TreeSet;
 
 /** Asks a shard's other members for the digest of a committed entry, after the donor of a snapshot could give none. */
 public final class DigestSurvey {
+    /** A member whose disk hangs stays alive, and never answers. */
+    private static final long ANSWER_TIMEOUT_MILLIS = 2000;
+
     public final long index;
 
     private final ReplicaContext context;
@@ -72,12 +75,14 @@ public final class DigestSurvey {
         return context.getNowMillis() - startMillis;
     }
 
-    /** A member that is down is awaited only if the entry is retained, and no other member stores it. */
+    /** A member that is down or does not answer is awaited only if the entry is retained, and no other member stores it. */
     public boolean isComplete() {
         return unanswered.isEmpty()
                 || (findCommonGap().isEmpty()
-                        && unanswered.stream()
-                                .noneMatch(pending -> context.raft().peers().isAlive(pending.peerId)));
+                        && (getAgeMillis() >= ANSWER_TIMEOUT_MILLIS
+                                || unanswered.stream()
+                                        .noneMatch(pending ->
+                                                context.raft().peers().isAlive(pending.peerId))));
     }
 
     /** Returns the gap that ends first, if the entry lies in a gap of every member that has committed it. */
