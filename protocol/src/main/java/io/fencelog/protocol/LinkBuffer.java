@@ -65,27 +65,33 @@ public final class LinkBuffer {
         return bytes;
     }
 
-    /** Returns the links of each applied record of {@code entry}, whose last result ends at {@code startIndex}. */
-    static List<List<RecordLink>> decodeLinks(AppliedEntry entry, int startIndex) {
+    /** Returns the links of each record from {@code fromOffset} up to {@code endOffset} in {@code entry}, whose last result ends at {@code startIndex}. */
+    static List<List<RecordLink>> decodeLinks(AppliedEntry entry, int startIndex, long fromOffset, long endOffset) {
         List<List<RecordLink>> links = Stream.<List<RecordLink>>generate(ArrayList::new)
-                .limit(entry.recordCount())
+                .limit(endOffset - fromOffset)
                 .toList();
         byte[] results = entry.results();
         long endIndex = startIndex == results.length ? 0 : startIndex - LittleEndian.getLong(results, startIndex);
         long offset = entry.firstOffset() - 1;
+        long[] numbers = new long[NUMBER_COUNT];
         for (int index = startIndex + Long.BYTES; index < endIndex; ) {
             int sizes = LittleEndian.getShort(results, index);
             index += Short.BYTES;
-            long[] numbers = new long[NUMBER_COUNT];
             for (int number = 0; number < NUMBER_COUNT; number++, sizes >>= SIZE_BITS) {
+                numbers[number] = 0;
                 for (int shift = 0; shift < (sizes & 0xF) * Byte.SIZE; shift += Byte.SIZE) {
                     numbers[number] |= Byte.toUnsignedLong(results[index++]) << shift;
                 }
             }
             offset += 1 + decodeZigzag(numbers[0]);
-            long previousOffset = numbers[2] < 2 ? ~numbers[2] : offset + 2 - numbers[2];
-            links.get((int) (offset - entry.firstOffset()))
-                    .add(new RecordLink(numbers[1] - 1, previousOffset, decodeZigzag(numbers[3])));
+            if (offset >= endOffset) {
+                break;
+            }
+            if (offset >= fromOffset) {
+                long previousOffset = numbers[2] < 2 ? ~numbers[2] : offset + 2 - numbers[2];
+                links.get((int) (offset - fromOffset))
+                        .add(new RecordLink(numbers[1] - 1, previousOffset, decodeZigzag(numbers[3])));
+            }
         }
         return links;
     }

@@ -16,9 +16,14 @@ import java.util.stream.IntStream;
 public record LinkedRecord(LogRecord record, List<RecordLink> links) {
     /** Decodes all records that {@code entry} applied. */
     public static List<LinkedRecord> decodeAll(int shard, AppliedEntry entry) {
+        return decodeRange(shard, entry, entry.firstOffset(), entry.getEndOffset());
+    }
+
+    /** Decodes the records of {@code entry} from {@code fromOffset} up to {@code endOffset}, and only steps over the others. */
+    static List<LinkedRecord> decodeRange(int shard, AppliedEntry entry, long fromOffset, long endOffset) {
         AppliedRecordCursor cursor = new AppliedRecordCursor(entry);
-        List<LogRecord> records = RecordPages.decodeRecords(shard, cursor);
-        List<List<RecordLink>> links = LinkBuffer.decodeLinks(entry, cursor.getResultEndIndex());
+        List<LogRecord> records = RecordPages.decodeRecords(shard, cursor, fromOffset, endOffset);
+        List<List<RecordLink>> links = LinkBuffer.decodeLinks(entry, cursor.getResultEndIndex(), fromOffset, endOffset);
         return IntStream.range(0, records.size())
                 .mapToObj(index -> new LinkedRecord(records.get(index), links.get(index)))
                 .toList();

@@ -36,13 +36,16 @@ public final class RecordPages {
 
     /** Decodes all records that {@code entry} applied. */
     public static List<LogRecord> decodeRecords(int shard, AppliedEntry entry) {
-        return decodeRecords(shard, new AppliedRecordCursor(entry));
+        return decodeRecords(shard, new AppliedRecordCursor(entry), Long.MIN_VALUE, Long.MAX_VALUE);
     }
 
-    static List<LogRecord> decodeRecords(int shard, AppliedRecordCursor cursor) {
+    /** Advances {@code cursor} past its last record. */
+    static List<LogRecord> decodeRecords(int shard, AppliedRecordCursor cursor, long fromOffset, long endOffset) {
         List<LogRecord> records = new ArrayList<>();
         while (cursor.next()) {
-            records.add(toLogRecord(shard, cursor.getBatch().decodeSession(), cursor));
+            if (fromOffset <= cursor.getOffset() && cursor.getOffset() < endOffset) {
+                records.add(toLogRecord(shard, cursor.getBatch().decodeSession(), cursor));
+            }
         }
         return records;
     }

@@ -83,6 +83,7 @@ public final class RecordSelection {
         int previousCount = records.size();
         List<LinkedRecord> decoded = List.of();
         long firstOffset = 0;
+        AppliedEntry decodedEntry = null;
         while (getNextOffset() >= minOffset) {
             long offset = getNextOffset();
             if (offset < firstOffset || offset >= firstOffset + decoded.size()) {
@@ -90,8 +91,12 @@ public final class RecordSelection {
                 if (entry == null) {
                     break;
                 }
-                decoded = LinkedRecord.decodeAll(shard, entry);
-                firstOffset = entry.firstOffset();
+                // Most entries have one selected record. Any other is decoded twice at most.
+                boolean isRepeated = decodedEntry != null && decodedEntry.firstOffset() == entry.firstOffset();
+                firstOffset = isRepeated ? entry.firstOffset() : offset;
+                decoded = LinkedRecord.decodeRange(
+                        shard, entry, firstOffset, isRepeated ? entry.getEndOffset() : offset + 1);
+                decodedEntry = entry;
             }
             addRecord(decoded.get((int) (offset - firstOffset)));
         }

@@ -39,10 +39,14 @@ class LinkBufferTest {
         Arrays.fill(results, (byte) 1);
         System.arraycopy(buffer.getArray(), 0, results, RESULTS_LENGTH, length);
         LogEntry entry = new LogEntry(1, 1, LogEntry.Kind.COMMANDS, new byte[0]);
+        AppliedEntry applied = new AppliedEntry(entry, firstOffset, expected.size(), results);
 
-        assertThat(LinkBuffer.decodeLinks(
-                        new AppliedEntry(entry, firstOffset, expected.size(), results), RESULTS_LENGTH))
+        assertThat(LinkBuffer.decodeLinks(applied, RESULTS_LENGTH, firstOffset, applied.getEndOffset()))
                 .isEqualTo(expected);
+        for (int index = 0; index < expected.size(); index++) {
+            assertThat(LinkBuffer.decodeLinks(applied, RESULTS_LENGTH, firstOffset + index, firstOffset + index + 1))
+                    .containsExactly(expected.get(index));
+        }
     }
 
     @Test

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntryBlocks {
     static final int PREFIX_BYTES = 20;
+    static final long ALL_OFFSETS = -1;
     private static final int ENTRY_HEADER_BYTES = 21;
     private static final int REFERENCE_MARKER = -1;
 
@@ -102,9 +103,13 @@ final class EntryBlocks {
 
     /** Decodes a block that must not hold references. */
     static List<AppliedEntry> decode(int shard, ByteBuffer body) throws DamagedFileException {
+        return decode(shard, body, ALL_OFFSETS);
+    }
 
+    /** As {@link #decode(int, ByteBuffer)}, for the entry that has the record at {@code selectedOffset}. */
+    static List<AppliedEntry> decode(int shard, ByteBuffer body, long selectedOffset) throws DamagedFileException {
         List<AppliedEntry> entries = new ArrayList<>();
-        for (StoredEntry stored : decodeStored(shard, body)) {
+        for (StoredEntry stored : decodeStored(shard, body, selectedOffset)) {
             if (stored.reference != null) {
                 throw new DamagedFileException("a block holds " + stored.reference + " instead of data");
             }
@@ -115,6 +120,11 @@ final class EntryBlocks {
 
     /** Decodes a block without reading the data to which it refers. */
     static List<StoredEntry> decodeStored(int shard, ByteBuffer body) throws DamagedFileException {
+        return decodeStored(shard, body, ALL_OFFSETS);
+    }
+
+    /** Copies only the entry that has the record at {@code selectedOffset}, unless that is {@link #ALL_OFFSETS}. */
+    static List<StoredEntry> decodeStored(int shard, ByteBuffer body, long selectedOffset) throws DamagedFileException {
         long index = getFirstIndex(shard, body);
         long offset = body.position(PREFIX_BYTES - Long.BYTES).getLong();
         List<StoredEntry> entries = new ArrayList<>();
@@ -133,10 +143,15 @@ final class EntryBlocks {
                     || (long) dataLength + resultsLength > body.remaining()) {
                 throw new DamagedFileException("the entry at index=" + index + " exceeds its block");
             }
-            WalReference reference = isReference ? WalReference.decode(body) : null;
-            LogEntry entry = new LogEntry(index++, term, kind, readBytes(body, isReference ? 0 : dataLength));
-            byte[] results = readBytes(body, resultsLength);
-            entries.add(new StoredEntry(new AppliedEntry(entry, offset, recordCount, results), reference));
+            if (selectedOffset == ALL_OFFSETS || (offset <= selectedOffset && selectedOffset < offset + recordCount)) {
+                WalReference reference = isReference ? WalReference.decode(body) : null;
+                LogEntry entry = new LogEntry(index, term, kind, readBytes(body, isReference ? 0 : dataLength));
+                byte[] results = readBytes(body, resultsLength);
+                entries.add(new StoredEntry(new AppliedEntry(entry, offset, recordCount, results), reference));
+            } else {
+                body.position(body.position() + dataLength + resultsLength);
+            }
+            index++;
             offset += recordCount;
         }
         return entries;

@@ -9,7 +9,6 @@ import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.ReplicaId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -58,22 +57,6 @@ record HistoryView(
                                 && collector.addAll(reader.readEntries(table, block)));
         collector.addUnwrittenBefore(Long.MAX_VALUE);
         return collector.getEntries();
-    }
-
-    /** Returns the entries of the block that holds {@code offset}. If there is none, they belong to a later block, or are none. */
-    List<AppliedEntry> readBlockAt(long offset) throws IOException {
-        for (MemoryBlock block : unwritten) {
-            if (block.extent().firstOffset() <= offset
-                    && offset < block.extent().endOffset()) {
-                return block.decodeEntries();
-            }
-        }
-        List<AppliedEntry> entries = new ArrayList<>();
-        visitBlocks(0, offset + 1, (reader, table, block) -> {
-            entries.addAll(reader.readEntries(table, block));
-            return false;
-        });
-        return entries;
     }
 
     List<LogEntry> readLog(long previousIndex, int maxBytes) throws IOException {

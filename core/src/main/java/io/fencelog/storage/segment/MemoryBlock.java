@@ -27,8 +27,13 @@ record MemoryBlock(int shard, Extent extent, ByteBuffer body, IndexRows sequence
     }
 
     List<AppliedEntry> decodeEntries() {
+        return decodeEntries(EntryBlocks.ALL_OFFSETS);
+    }
+
+    /** Returns only the entry that has the record at {@code selectedOffset}. */
+    List<AppliedEntry> decodeEntries(long selectedOffset) {
         try {
-            return EntryBlocks.decode(shard, body.duplicate().order(body.order()));
+            return EntryBlocks.decode(shard, body.duplicate().order(body.order()), selectedOffset);
         } catch (DamagedFileException e) {
             throw new IllegalStateException("shard=" + shard + " has a malformed block in memory: " + extent, e);
         }

@@ -141,7 +141,17 @@ final class SegmentReader implements Closeable {
         return stored.loadEntry(reference -> references.readData(reference, false));
     }
 
-    private ByteBuffer readBody(BlockTable table, int block) throws IOException {
+    /** Returns the entry that has the record at {@code offset}, or none, from a result of {@link #readBody}. */
+    List<AppliedEntry> loadEntryAt(ByteBuffer body, long offset) throws IOException {
+        for (EntryBlocks.StoredEntry stored : EntryBlocks.decodeStored(shard, body, offset)) {
+            if (stored.applied().entry().index() <= lastIndex) {
+                return List.of(loadEntry(stored));
+            }
+        }
+        return List.of();
+    }
+
+    ByteBuffer readBody(BlockTable table, int block) throws IOException {
         ByteBuffer bytes = readStoredBlock(table, block);
         return bytes.slice(Blocks.HEADER_BYTES, bytes.limit() - Blocks.OVERHEAD_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN);
