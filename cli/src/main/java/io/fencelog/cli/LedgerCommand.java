@@ -4,6 +4,7 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.CreditDecision;
+import io.fencelog.ledger.Currencies;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.Leg;
@@ -70,6 +71,7 @@ final class LedgerCommand {
                             arity = "1..*",
                             paramLabel = LEGS_LABEL,
                             hideParamSyntax = true,
+                            converter = AmountParameters.Converter.class,
                             description = LEGS_DESCRIPTION)
                     List<Long> legs)
             throws IOException {
@@ -113,6 +115,7 @@ final class LedgerCommand {
                             arity = "1..*",
                             paramLabel = LEGS_LABEL,
                             hideParamSyntax = true,
+                            converter = AmountParameters.Converter.class,
                             description = LEGS_DESCRIPTION)
                     List<Long> legs)
             throws IOException {
@@ -150,7 +153,8 @@ final class LedgerCommand {
                     Long overdraftLimit,
             @Option(
                             names = "--frozen",
-                            arity = "1",
+                            arity = "0..1",
+                            fallbackValue = "true",
                             paramLabel = "true|false",
                             description = "Whether to refuse debits; without --currency, in every currency.")
                     @Nullable
@@ -188,14 +192,25 @@ final class LedgerCommand {
     int printPosting(
             @Mixin ClusterOptions cluster,
             @Mixin Output output,
+            @Mixin KeyTimeOption keyTime,
+            @Option(
+                            names = "--currency",
+                            paramLabel = "CODE",
+                            description = "Changes no answer, because a key covers all currencies.")
+                    @Nullable
+                    String currency,
             @Parameters(paramLabel = "ACCOUNT", description = "Its debited or funded account.") Long account,
             @Parameters(paramLabel = "IDEMPOTENCY_KEY", description = "The key that it was sent with.") String key)
             throws IOException {
         UsageException.checkMinimum("account", account, 0);
         UsageException.checkArguments(() -> Limits.checkIdempotencyKey(key));
+        UsageException.checkArguments(() -> Currencies.checkName(currency));
+        long createdAtMillis = keyTime.getMillis(true);
         try (FencelogTransport transport = cluster.connectTransport()) {
-            Optional<LogRecord> record =
-                    new KeyedLedgerClient(transport).readPosting(key, account).join();
+            Optional<LogRecord> record = new KeyedLedgerClient(transport)
+                    .withCreatedAtMillis(createdAtMillis)
+                    .readPosting(key, account)
+                    .join();
             record.ifPresentOrElse(
                     found -> new RecordFormat(transport).printRecords(output, List.of(found)),
                     () -> Output.printProgress(
@@ -258,9 +273,19 @@ final class LedgerCommand {
     @Command(
             name = "audit",
             description = "Checks that every shard's balances sum to zero and that every credit matches its transfer.")
-    int runAudit(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
+    int runAudit(
+            @Mixin ClusterOptions cluster,
+            @Mixin Output output,
+            @Option(
+                            names = "--currency",
+                            paramLabel = "CODE",
+                            description = "The only named currency whose totals are printed.")
+                    @Nullable
+                    String currency)
+            throws IOException {
+        UsageException.checkArguments(() -> Currencies.checkName(currency));
         try (FencelogTransport transport = cluster.connectTransport()) {
-            AuditReport report = LedgerAudit.run(transport).join();
+            AuditReport report = LedgerAudit.run(transport).join().selectCurrency(currency);
             output.printResult(report, AuditText.formatReport(report));
             return ExitCodes.of(report.violations().isEmpty());
         }

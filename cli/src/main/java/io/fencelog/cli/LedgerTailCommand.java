@@ -3,6 +3,7 @@ package io.fencelog.cli;
 import io.fencelog.api.Limits;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
+import io.fencelog.ledger.Currencies;
 import io.fencelog.ledger.client.EventPage;
 import io.fencelog.ledger.client.FeedCursor;
 import io.fencelog.ledger.client.FeedGapException;
@@ -50,12 +51,20 @@ final class LedgerTailCommand extends TransportCommand {
     @Option(names = "--limit", paramLabel = "N", description = "Exits after this many events.")
     long limit = Long.MAX_VALUE;
 
+    @Option(
+            names = "--currency",
+            paramLabel = "CODE",
+            description = "Omits the events that cannot affect this currency.")
+    @Nullable
+    String currency;
+
     /** Held from the printing of a page until its checkpoints are saved, so that a signal does not end the process between the two. */
     private final ReentrantLock pageLock = new ReentrantLock(true);
 
     @Override
     int run(FencelogTransport transport) {
         UsageException.checkMinimum("--limit", limit, 1);
+        UsageException.checkArguments(() -> Currencies.checkName(currency));
         LedgerFeed feed = new LedgerFeed(transport);
         FeedCursor cursor = findFirstCursor(feed);
         Thread exitHook = new Thread(this::awaitSavedPage);
@@ -102,7 +111,7 @@ final class LedgerTailCommand extends TransportCommand {
     }
 
     private EventPage printPage(LedgerFeed feed, FeedCursor cursor, int maxEvents) {
-        EventPage page = callUntilAnswered(() -> feed.readEvents(cursor, maxEvents, WAIT));
+        EventPage page = callUntilAnswered(() -> feed.readEvents(cursor, currency, maxEvents, WAIT));
         pageLock.lock();
         try {
             RecordFormat.printFields(

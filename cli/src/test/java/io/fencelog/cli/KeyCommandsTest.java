@@ -60,6 +60,8 @@ class KeyCommandsTest {
         runCommand(ExitCodes.SUCCESS, "ledger deposit 7 5 --idempotency-key timed" + time);
 
         assertThat(runCommand(ExitCodes.SUCCESS, "read --key 7")).contains("createdAtMillis=" + nowMillis);
+        assertThat(runCommand(ExitCodes.SUCCESS, "ledger posting 7 timed --currency EUR" + time))
+                .contains("amount=5");
         runCommand(ExitCodes.FAILURE, "ledger deposit 7 5 --idempotency-key timed" + earlierTime);
         // That time precedes --new-keys-since.
         for (String command : List.of("keys lookup --account 7", "resolve --account 7", "append 7 x")) {

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The record holds no reservation of its own key meanwhile, so two records that name each other cannot deadlock.
  */
 public final class PrerequisiteKeys {
+    /** Otherwise a caller would take a refusal under {@code requireKeyTime} for one of the record's own key. */
+    private static final String NO_TIME_NOTE = ", whose time it does not state (a void's holdCreatedAtMillis)";
+
     private final ShardState state;
     private final KeyRequests keys;
 
@@ -76,8 +79,11 @@ public final class PrerequisiteKeys {
                         reply instanceof Reply.Failure failure && failure.code() != ErrorCode.KEY_EXPIRED
                                 ? new Reply.Failure(
                                         failure.code(),
-                                        "the record first needs a verdict for idempotencyKey=%s: %s"
-                                                .formatted(key.text(), failure.message()),
+                                        "the record first needs a verdict for idempotencyKey=%s%s: %s"
+                                                .formatted(
+                                                        key.text(),
+                                                        key.createdAtMillis() == 0 ? NO_TIME_NOTE : "",
+                                                        failure.message()),
                                         failure.details())
                                 : null));
     }

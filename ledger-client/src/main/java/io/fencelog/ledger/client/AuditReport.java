@@ -37,6 +37,31 @@ public record AuditReport(
         List<OrphanedCredit> orphanedCredits,
         List<MissingLeg> missingLegs,
         List<String> violations) {
+    /** Returns a copy whose {@code currencies} has only {@code currency}, unless that is null. The findings still cover all currencies. */
+    public AuditReport selectCurrency(@Nullable String currency) {
+        if (currency == null) {
+            return this;
+        }
+        Currency selected = currencies.stream()
+                .filter(totals -> totals.currency().equals(currency))
+                .findAny()
+                .orElse(new Currency(currency, 0, BigInteger.ZERO, BigInteger.ZERO, BigInteger.ZERO));
+        return new AuditReport(
+                shardCount,
+                accountCount,
+                depositedAmount,
+                balanceSum,
+                uncreditedAmount,
+                List.of(selected),
+                uncreditedCount,
+                heldCount,
+                missingCredits,
+                unpaidCredits,
+                orphanedCredits,
+                missingLegs,
+                violations);
+    }
+
     /** The totals of one named currency. */
     public record Currency(
             String currency,

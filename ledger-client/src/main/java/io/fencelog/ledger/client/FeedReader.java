@@ -6,6 +6,8 @@ import io.fencelog.api.Limits;
 import io.fencelog.api.LogRecord;
 import io.fencelog.api.RecordPage;
 import io.fencelog.api.internal.Futures;
+import io.fencelog.ledger.Currencies;
+import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.client.FeedCursor.Position;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.RecordPages;
@@ -19,6 +21,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads one page of the feed. It keeps no state on a node, and a failed read has consumed nothing. */
 final class FeedReader {
@@ -29,13 +32,16 @@ final class FeedReader {
 
     private final LedgerCalls calls;
     private final FeedCursor cursor;
+    private final @Nullable String currency;
     private final int limit;
     private final List<ShardReader> shards;
 
-    FeedReader(LedgerCalls calls, FeedCursor cursor, int limit) {
+    FeedReader(LedgerCalls calls, FeedCursor cursor, @Nullable String currency, int limit) {
+        Currencies.checkName(currency);
         Limits.checkRange("limit", limit, 1, Integer.MAX_VALUE);
         this.calls = calls;
         this.cursor = checkCursor(calls, cursor);
+        this.currency = currency;
         this.limit = Math.min(limit, LedgerFeed.MAX_LIMIT);
         shards = IntStream.range(0, calls.getShardCount())
                 .mapToObj(ShardReader::new)
@@ -83,7 +89,8 @@ final class FeedReader {
 
     CompletableFuture<EventPage> readPage(long waitMillis) {
         return awaitRecords(0, waitMillis).thenCompose(unused -> readBacklogs()).thenCompose(unused -> {
-            List<LogRecord> records = mergeRecords();
+            List<LogRecord> records =
+                    mergeRecords().stream().filter(this::isSelected).toList();
             return PaymentKeys.fetchKeys(calls, records)
                     .thenApply(keys -> new EventPage(
                             records.stream()
@@ -95,6 +102,19 @@ final class FeedReader {
                             shards.stream()
                                     .anyMatch(shard -> shard.getPosition().nextOffset() < shard.endOffset)));
         });
+    }
+
+    /** A void or a freeze without a currency acts on every currency. */
+    private boolean isSelected(LogRecord record) {
+        if (currency == null) {
+            return true;
+        }
+        LedgerOperation operation = LedgerFields.decodeOperation(record).orElse(null);
+        if (operation != null && operation.currency() != null) {
+            return currency.equals(operation.currency());
+        }
+        return operation instanceof LedgerOperation.VoidHold
+                || (operation instanceof LedgerOperation.AccountSettings settings && settings.frozen() != null);
     }
 
     private CompletableFuture<?> awaitRecords(int pollMillis, long remainingMillis) {

@@ -2,6 +2,8 @@ package io.fencelog.ledger.client;
 
 import io.fencelog.api.ErrorCode;
 import io.fencelog.api.LogRecord;
+import io.fencelog.api.RecordLink;
+import io.fencelog.api.RecordPage;
 import io.fencelog.api.RequestId;
 import io.fencelog.api.Verdict;
 import io.fencelog.ledger.CreditCalls;
@@ -10,8 +12,11 @@ import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.MessageReplies;
 import io.fencelog.protocol.PairRanges;
+import io.fencelog.protocol.RecordSelection;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -90,19 +95,35 @@ public interface LedgerCalls extends CreditCalls {
         };
     }
 
-    /** See {@link LedgerFeed#readEvents}. */
-    default CompletableFuture<EventPage> readEvents(FeedCursor cursor, int limit, long waitMillis) {
-        return new FeedReader(this, cursor, limit).readPage(waitMillis);
+    /** See {@link LedgerFeed#readEvents(FeedCursor, String, int, Duration)}. */
+    default CompletableFuture<EventPage> readEvents(
+            FeedCursor cursor, @Nullable String currency, int limit, long waitMillis) {
+        return new FeedReader(this, cursor, currency, limit).readPage(waitMillis);
     }
 
     /** Reads the record of a verdict. If the shard has lost history since, another record may have its offset, which fails the call. */
     default CompletableFuture<LogRecord> readRecord(RequestId id, long offset) {
-        return describe(id.shard())
-                .thenCompose(shard -> read(shard, offset, 1))
-                .thenApply(page -> page.records().stream()
+        return call(
+                        id.shard(),
+                        Request.ReadRecords.of(
+                                List.of(offset), RecordLink.PRIMARY, 1, Request.ReadRecords.MAX_PAYLOAD_BYTES))
+                .thenCompose(
+                        reply -> completeRecord(id.shard(), offset, RecordSelection.Page.decode(id.shard(), reply)))
+                .thenApply(records -> records.stream()
                         .filter(record -> hasRequestId(record, id))
                         .findFirst()
                         .orElseThrow(() -> Postings.createLoss(offset)));
+    }
+
+    /** An ordinary read sends a whole block. But only it has a long memo, continues in the archive, and tells why a record is gone. */
+    private CompletableFuture<List<LogRecord>> completeRecord(int shard, long offset, RecordSelection.Page page) {
+        LogRecord record =
+                page.records().isEmpty() ? null : page.records().get(0).record();
+        return record != null && record.payload().length < Request.ReadRecords.MAX_PAYLOAD_BYTES
+                ? CompletableFuture.completedFuture(List.of(record))
+                : describe(shard)
+                        .thenCompose(description -> read(description, offset, 1))
+                        .thenApply(RecordPage::records);
     }
 
     /** A record of release 0.4.0 has the request ID of its key as that was spelled. */

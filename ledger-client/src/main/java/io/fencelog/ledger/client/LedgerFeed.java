@@ -7,6 +7,7 @@ import io.fencelog.client.LogOperations;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The decoded records of all shards, with one cursor. A caller that stores each page's {@code nextCursor} together with the effects of its
@@ -46,7 +47,16 @@ public final class LedgerFeed {
      * {@link FeedGapException} if events at {@code cursor} are trimmed or lost, or if events before it are lost.
      */
     public CompletableFuture<EventPage> readEvents(FeedCursor cursor, int limit, Duration wait) {
-        return calls.readEvents(cursor, limit, TimeUnit.MILLISECONDS.convert(wait));
+        return readEvents(cursor, null, limit, wait);
+    }
+
+    /**
+     * As {@link #readEvents(FeedCursor, int, Duration)}, but omits the events that cannot affect {@code currency}, unless that is null. The
+     * cursor passes those too, so a page may be empty before {@code wait} has ended.
+     */
+    public CompletableFuture<EventPage> readEvents(
+            FeedCursor cursor, @Nullable String currency, int limit, Duration wait) {
+        return calls.readEvents(cursor, currency, limit, TimeUnit.MILLISECONDS.convert(wait));
     }
 
     /** Returns the checkpoints of {@code consumer} as a cursor. Where it has none, this registers one at the first retained offset. */

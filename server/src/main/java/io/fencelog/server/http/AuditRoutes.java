@@ -14,11 +14,12 @@ final class AuditRoutes {
     private final Semaphore freePairs = new Semaphore(MAX_PAIRS);
 
     List<Route> listRoutes() {
-        return List.of(Route.of("GET /v1/ledger/audit", this::runAudit));
+        return List.of(Route.of("GET /v1/ledger/audit?currency", this::runAudit));
     }
 
     private CompletableFuture<Response> runAudit(Exchange exchange) {
         Gateway gateway = LedgerRoutes.requireLedger(exchange);
+        String currency = LedgerRoutes.findCurrency(exchange);
         int pairCount = (int) Math.min((long) gateway.getShardCount() * gateway.getShardCount(), MAX_PAIRS);
         if (!freePairs.tryAcquire(pairCount)) {
             throw new ApiException(ErrorCode.OVERLOADED, "this node has no memory for another concurrent audit");
@@ -26,6 +27,6 @@ final class AuditRoutes {
         return CompletableFuture.completedFuture(new GatewayLedgerCalls(gateway))
                 .thenCompose(LedgerAudit::run)
                 .whenComplete((report, failure) -> freePairs.release(pairCount))
-                .thenApply(Response::ofJson);
+                .thenApply(report -> Response.ofJson(report.selectCurrency(currency)));
     }
 }

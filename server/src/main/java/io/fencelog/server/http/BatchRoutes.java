@@ -3,7 +3,6 @@ package io.fencelog.server.http;
 import io.fencelog.api.internal.Futures;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import tools.jackson.databind.node.ArrayNode;
@@ -14,10 +13,9 @@ import tools.jackson.databind.util.RawValue;
 final class BatchRoutes {
     static final int MAX_REQUESTS = 1000;
 
-    private static final Set<String> WRITE_PATHS = Set.of("/v1/append", "/v1/ledger/transfers", "/v1/ledger/deposits");
-
     static final List<Route> ROUTES = Stream.concat(LogRoutes.ROUTES.stream(), LedgerRoutes.ROUTES.stream())
-            .filter(route -> WRITE_PATHS.contains(getPath(route)))
+            .filter(route -> route.handler() instanceof LedgerRoutes.Write
+                    || getPath(route).equals("/v1/append"))
             .map(route -> Route.of(
                     "POST " + getPath(route) + "/batch?replay", exchange -> handleBatch(exchange, route), "requests"))
             .toList();

@@ -25,24 +25,25 @@ final class HistoryRoutes {
                 Route.of(
                         "GET /v1/ledger/accounts/{account}/entries?currency&limit&before",
                         HistoryRoutes::readStatement),
-                Route.of("GET /v1/ledger/events?cursor&limit&waitMillis", this::readEvents));
+                Route.of("GET /v1/ledger/events?cursor&limit&waitMillis&currency", this::readEvents));
     }
 
     private static CompletableFuture<Response> readStatement(Exchange exchange) {
         return new GatewayLedgerCalls(LedgerRoutes.requireLedger(exchange))
                 .readStatement(
                         exchange.getLong("account", 0, Long.MAX_VALUE),
-                        exchange.parameters().get("currency"),
-                        (int) exchange.getOptionalLong("limit", 1, Integer.MAX_VALUE, Statement.DEFAULT_LIMIT),
-                        exchange.getOptionalLong("before", 0, Long.MAX_VALUE, Statement.NEWEST))
+                        LedgerRoutes.findCurrency(exchange),
+                        (int) getPageParameter(exchange, "limit", 1, Integer.MAX_VALUE, Statement.DEFAULT_LIMIT),
+                        getPageParameter(exchange, "before", 0, Long.MAX_VALUE, Statement.NEWEST))
                 .thenApply(statement -> Response.ofJson(LedgerFields.describeStatement(statement)))
                 .exceptionallyCompose(HistoryRoutes::convertFailure);
     }
 
     private CompletableFuture<Response> readEvents(Exchange exchange) {
         LedgerCalls calls = new GatewayLedgerCalls(LedgerRoutes.requireLedger(exchange));
-        int limit = (int) exchange.getOptionalLong("limit", 1, Integer.MAX_VALUE, LogRoutes.DEFAULT_PAGE_RECORDS);
-        long waitMillis = exchange.getOptionalLong("waitMillis", 0, LogRoutes.MAX_WAIT_MILLIS, 0);
+        int limit = (int) getPageParameter(exchange, "limit", 1, Integer.MAX_VALUE, LogRoutes.DEFAULT_PAGE_RECORDS);
+        long waitMillis = getPageParameter(exchange, "waitMillis", 0, LogRoutes.MAX_WAIT_MILLIS, 0);
+        String currency = LedgerRoutes.findCurrency(exchange);
         int pageCount = Math.max(MIN_PAGES_PER_CALL, Math.min(calls.getShardCount(), MAX_SHARD_PAGES));
         if (!freePages.tryAcquire(pageCount)) {
             throw new ApiException(
@@ -50,10 +51,18 @@ final class HistoryRoutes {
         }
         return CompletableFuture.completedFuture(exchange.parameters().getOrDefault("cursor", ""))
                 .thenCompose(calls::findFeedCursor)
-                .thenCompose(cursor -> calls.readEvents(cursor, limit, waitMillis))
+                .thenCompose(cursor -> calls.readEvents(cursor, currency, limit, waitMillis))
                 .thenApply(page -> Response.ofJson(LedgerFields.describeEvents(page)))
                 .whenComplete((response, failure) -> freePages.release(pageCount))
                 .exceptionallyCompose(HistoryRoutes::convertFailure);
+    }
+
+    /** An empty value counts as absent, because a loop over the pages has none for its first call. */
+    private static long getPageParameter(
+            Exchange exchange, String name, long minimum, long maximum, long defaultValue) {
+        return exchange.parameters().getOrDefault(name, "").isEmpty()
+                ? defaultValue
+                : exchange.getLong(name, minimum, maximum);
     }
 
     private static CompletableFuture<Response> convertFailure(Throwable failure) {

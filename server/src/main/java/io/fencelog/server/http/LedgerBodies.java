@@ -2,6 +2,7 @@ package io.fencelog.server.http;
 
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.Leg;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +66,15 @@ final class LedgerBodies {
             throw new IllegalArgumentException(
                     "the field legs replaces creditAccount and amount; expected only one of the two forms");
         }
-        return body.getObjects("legs", LEG_FIELDS, Leg.MAX_COUNT).stream()
-                .map(LedgerBodies::parseLeg)
-                .toList();
+        List<Leg> legs = new ArrayList<>();
+        for (JsonBody leg : body.getObjects("legs", LEG_FIELDS, Leg.MAX_COUNT)) {
+            try {
+                legs.add(parseLeg(leg));
+            } catch (IllegalArgumentException e) {
+                throw new IllegalArgumentException("legs[" + legs.size() + "]: " + e.getMessage(), e);
+            }
+        }
+        return legs;
     }
 
     private static Leg parseLeg(JsonBody body) {

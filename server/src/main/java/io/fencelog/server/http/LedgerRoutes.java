@@ -5,6 +5,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.Accounts;
+import io.fencelog.ledger.Currencies;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.ledger.LedgerResult;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ObjectNode;
 
 /** Typed calls for a cluster whose state machine is the ledger. */
@@ -66,9 +68,10 @@ final class LedgerRoutes {
                     "requestId",
                     "account",
                     "idempotencyKey",
-                    "createdAtMillis"),
+                    "createdAtMillis",
+                    "currency"),
             Route.of(
-                    "GET /v1/ledger/accounts/{account}/postings/{idempotencyKey}?createdAtMillis",
+                    "GET /v1/ledger/accounts/{account}/postings/{idempotencyKey}?createdAtMillis&currency",
                     LedgerRoutes::lookUpPosting));
 
     /** The handler of a write. {@link PaymentLines} uses its parser too. */
@@ -178,6 +181,7 @@ final class LedgerRoutes {
     private static CompletableFuture<Response> resolveRequest(Exchange exchange) {
         requireLedger(exchange);
         JsonBody body = exchange.body();
+        checkCurrencyOfKey(body);
         CompletableFuture<Settlement> settled = body.hasField("idempotencyKey") || body.hasField("account")
                 ? Settlement.resolveKey(
                         exchange,
@@ -189,15 +193,22 @@ final class LedgerRoutes {
 
     private static CompletableFuture<Response> lookUpPosting(Exchange exchange) {
         requireLedger(exchange);
+        JsonBody parameters = JsonBody.ofParameters(exchange.parameters());
+        checkCurrencyOfKey(parameters);
         KeyScope scope = createScope(
                 exchange.getLong("account", 0, Long.MAX_VALUE),
                 KeyScope.ANY_PAYMENT,
                 exchange.parameters().getOrDefault("idempotencyKey", ""),
-                JsonBody.ofParameters(exchange.parameters()));
+                parameters);
         return Settlement.lookUpKey(exchange, scope)
                 .thenCompose(settlement -> settlement.verdict().status() == RecordVerdict.Status.DUPLICATE
                         ? readPosting(exchange.gateway(), settlement)
                         : CompletableFuture.completedFuture(toResponse(settlement)));
+    }
+
+    /** A key belongs to its account in all currencies, so a currency must not hide the verdict of a posting in another. */
+    private static void checkCurrencyOfKey(JsonBody fields) {
+        Currencies.checkName(LedgerBodies.findCurrency(fields));
     }
 
     /** No failure of the read becomes an error, because the verdict outlasts its record. */
@@ -223,7 +234,7 @@ final class LedgerRoutes {
         Gateway gateway = requireLedger(exchange);
         long account = exchange.getLong("account", 0, Long.MAX_VALUE);
         int shard = Accounts.getShard(account, gateway.getShardCount());
-        String currency = exchange.parameters().get("currency");
+        String currency = findCurrency(exchange);
         Request query = new Request.Query(LedgerQuery.encodeAccount(account, currency));
         return Settlement.settleThenRead(
                 exchange,
@@ -242,6 +253,13 @@ final class LedgerRoutes {
             return json.putPOJO("pairNumbers", result.pairNumbers());
         }
         return result.pairNumber() > 0 ? json.put("pairNumber", result.pairNumber()) : json;
+    }
+
+    /** Returns the valid query parameter {@code currency}, or null. */
+    static @Nullable String findCurrency(Exchange exchange) {
+        String currency = exchange.parameters().get("currency");
+        Currencies.checkName(currency);
+        return currency;
     }
 
     /** Refuses the call before anything is appended, because another state machine would store the record too. */

@@ -647,6 +647,121 @@ paths:
       responses:
         '200': {$ref: '#/components/responses/Batch'}
         default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/holds/batch:
+    post:
+      operationId: placeHolds
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/holds, which are not atomic
+      parameters:
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1holds/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/captures/batch:
+    post:
+      operationId: captureHolds
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/captures, which are not atomic
+      parameters:
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1captures/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/voids/batch:
+    post:
+      operationId: voidHolds
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/voids, which are not atomic
+      parameters:
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1voids/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/withdrawals/batch:
+    post:
+      operationId: postWithdrawals
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/withdrawals, which are not atomic
+      parameters:
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1withdrawals/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
+  /v1/ledger/account-settings/batch:
+    post:
+      operationId: changeSettingsOfAccounts
+      tags: [ledger]
+      summary: Makes several calls of /v1/ledger/account-settings, which are not atomic
+      parameters:
+        - $ref: '#/components/parameters/replay'
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [requests]
+              properties:
+                requests:
+                  type: array
+                  maxItems: 1000
+                  items: {$ref: '#/paths/~1v1~1ledger~1account-settings/post/requestBody/content/application~1json/schema'}
+      responses:
+        '200': {$ref: '#/components/responses/Batch'}
+        default: {$ref: '#/components/responses/Error'}
   /v1/ledger/missing-credits:
     post:
       operationId: postMissingCredit
@@ -697,6 +812,7 @@ paths:
                 account: {$ref: '#/components/schemas/Int64'}
                 idempotencyKey: {$ref: '#/components/schemas/IdempotencyKey'}
                 createdAtMillis: {$ref: '#/components/schemas/KeyTime'}
+                currency: {$ref: '#/components/schemas/Currency', description: 'Changes no answer, because a key covers all currencies'}
       responses:
         '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
@@ -709,6 +825,7 @@ paths:
         - $ref: '#/components/parameters/account'
         - $ref: '#/components/parameters/idempotencyKey'
         - $ref: '#/components/parameters/createdAtMillis'
+        - $ref: '#/components/parameters/currency'
       responses:
         '200': {$ref: '#/components/responses/LedgerVerdict'}
         default: {$ref: '#/components/responses/Error'}
@@ -773,6 +890,7 @@ paths:
         - $ref: '#/components/parameters/cursor'
         - $ref: '#/components/parameters/eventLimit'
         - $ref: '#/components/parameters/waitMillis'
+        - $ref: '#/components/parameters/currency'
       responses:
         '200':
           description: Success
@@ -790,7 +908,9 @@ paths:
     get:
       operationId: runAudit
       tags: [ledger]
-      summary: Checks all shards. The ledger is sound only if violations is empty
+      summary: Checks all shards. The ledger is sound only if violations is empty. With currency, currencies has only that one
+      parameters:
+        - $ref: '#/components/parameters/currency'
       responses:
         '200':
           description: Success

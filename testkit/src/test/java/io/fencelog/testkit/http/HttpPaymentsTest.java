@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 /** Of two shards, the accounts 1 to 3 are on shard 1, and 4 to 7 on shard 0. Each test has its own currency and keys. */
@@ -171,6 +174,20 @@ class HttpPaymentsTest {
                 .containsExactly("insufficient_funds", "OFFSET_TRIMMED");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {998, 999, 1000, 70_000})
+    void lookupReturnsAMemoOfAnyLength(int memoLength) throws InterruptedException {
+        String memo = Base64.getEncoder().encodeToString(new byte[memoLength]);
+        String key = "memo-" + memoLength;
+        postResult("deposits", key, "{'account':3,'amount':1,'currency':'JPY','memo':'" + memo + "'}");
+
+        assertThat(node.call("GET /v1/ledger/accounts/3/postings/" + key)
+                        .assertSuccess()
+                        .at("/posting/memo")
+                        .asString())
+                .isEqualTo(memo);
+    }
+
     @Test
     void oneLegIsTheSamePaymentInEitherForm() throws InterruptedException {
         postResult("transfers", "one-leg", "{'debitAccount':5,'creditAccount':6,'amount':1}");
@@ -180,6 +197,64 @@ class HttpPaymentsTest {
                         .required("duplicate")
                         .asBoolean())
                 .isTrue();
+    }
+
+    @Test
+    void batchesPlaceAndEndHolds() throws InterruptedException {
+        String hold = "{'idempotencyKey':'%s','account':5,'amount':40,'timeoutMillis':3600000,'currency':'DKK'}";
+        String capture =
+                "{'idempotencyKey':'%s','debitAccount':5,'holdKey':'dkk-a','creditAccount':6,'amount':30,'currency':'DKK'}";
+        String voidHold = "{'idempotencyKey':'void-%1$s','account':5,'holdKey':'%1$s'}";
+        postResult("deposits", "dkk-1", "{'account':5,'amount':100,'currency':'DKK'}");
+
+        assertThat(postBatch("holds", hold, "dkk-a", "dkk-b", "dkk-a")).containsExactly("ok", "ok", "ok");
+        assertThat(postBatch("captures", capture, "dkk-2", "dkk-3")).containsExactlyInAnyOrder("ok", "hold_not_found");
+        assertThat(postBatch("voids", voidHold, "dkk-a", "dkk-b", "dkk-c"))
+                .containsExactly("hold_not_found", "ok", "hold_not_found");
+        assertThat(postBatch("holds", hold, "dkk-c")).containsExactly("never");
+        node.call("GET /v1/ledger/accounts/5?currency=DKK")
+                .assertBody(
+                        "{'account':5,'currency':'DKK','balance':70,'held':0,'available':70,'overdraftLimit':0,'frozen':false}");
+    }
+
+    @Test
+    void everyReadTakesACurrency() throws InterruptedException {
+        String cursor = node.call("GET /v1/ledger/events?cursor=end")
+                .assertSuccess()
+                .required("nextCursor")
+                .asString();
+        postResult("deposits", "nok-1", "{'account':1,'amount':7,'currency':'NOK'}");
+        postResult("deposits", "pln-1", "{'account':1,'amount':8,'currency':'PLN'}");
+        postResult("account-settings", "unnamed-limit", "{'account':1,'overdraftLimit':0}");
+        postResult("account-settings", "all-unfrozen", "{'account':1,'frozen':false}");
+        postResult("voids", "any-void", "{'account':1,'holdKey':'nok-hold'}");
+
+        assertThat(node.call("GET /v1/ledger/events?currency=NOK&limit=&waitMillis=&cursor=" + cursor)
+                        .assertSuccess()
+                        .findValuesAsString("idempotencyKey"))
+                .containsExactly("nok-1", "all-unfrozen", "any-void");
+        assertThat(node.call("GET /v1/ledger/accounts/1/entries?currency=NOK&limit=&before=")
+                        .assertSuccess()
+                        .findValuesAsString("idempotencyKey"))
+                .containsExactly("nok-1");
+        assertThat(node.call("GET /v1/ledger/audit?currency=NOK")
+                        .assertSuccess()
+                        .required("currencies")
+                        .findValuesAsString("balanceSum"))
+                .containsExactly("7");
+        assertThat(node.call("GET /v1/ledger/accounts/1/postings/pln-1?currency=NOK")
+                        .assertSuccess()
+                        .at("/posting/currency")
+                        .asString())
+                .isEqualTo("PLN");
+        assertThat(node.call("POST /v1/ledger/resolve", "{'account':1,'idempotencyKey':'pln-1','currency':'NOK'}")
+                        .assertSuccess()
+                        .required("result")
+                        .asString())
+                .isEqualTo("ok");
+        for (String path : List.of("events", "audit", "accounts/1/postings/pln-1")) {
+            node.call("GET /v1/ledger/" + path + "?currency=nok").assertError(400, "INVALID_REQUEST");
+        }
     }
 
     @Test
@@ -202,7 +277,7 @@ class HttpPaymentsTest {
             transfers        | {'debitAccount':1,'legs':[SEVENTEEN_LEGS]}                          | legs length=17 exceeds the limit of 16
             transfers        | {'debitAccount':1,'amount':1,'legs':[{'creditAccount':4,'amount':1}]} | legs replaces creditAccount and amount
             transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':1,'fee':1}]}  | unknown field "fee"
-            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':0}]}          | amount=0 is below the minimum of 1
+            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':0}]}          | legs[0]: amount=0 is below the minimum of 1
             transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':'9223372036854775807'},{'creditAccount':4,'amount':1}]} | the sum of the amounts of legs exceeds
             deposits         | {'account':1,'amount':1,'currency':'eur'}                           | currency="eur" is not 3 to 12 capital
             withdrawals      | {'account':1,'amount':1,'currency':null}                            | currency=null is not a string
@@ -219,6 +294,19 @@ class HttpPaymentsTest {
 
         assertThat(error.required("message").asString()).contains(expectedMessage);
         node.call("GET /v1/ledger/accounts/1/postings/invalid").assertError(404, "NOT_FOUND");
+    }
+
+    /** Formats {@code request} with each key, and returns the result of each, or its outcome if it has none. */
+    private static List<String> postBatch(String path, String request, String... keys) throws InterruptedException {
+        String requests = Stream.of(keys).map(request::formatted).collect(Collectors.joining(","));
+        return node
+                .call("POST /v1/ledger/" + path + "/batch", "{'requests':[" + requests + "]}")
+                .assertSuccess()
+                .findValues("body")
+                .stream()
+                .map(body ->
+                        body.required(body.has("result") ? "result" : "outcome").asString())
+                .toList();
     }
 
     private static String repeatLeg(int legCount) {
