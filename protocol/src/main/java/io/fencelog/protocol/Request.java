@@ -82,6 +82,11 @@ public sealed interface Request
             return new ReadRecords(bytes, chainId, maxRecords, maxPayloadBytes);
         }
 
+        /** Returns the highest offset that the answer can have, since links lead backward. The fields must be valid. */
+        public long getMaxOffset() {
+            return LittleEndian.getLong(offsets, offsets.length - Long.BYTES);
+        }
+
         /** Throws {@link IllegalArgumentException} with the invalid field. */
         public void checkFields() {
             Limits.checkRange("offsets length", offsets.length, Long.BYTES, (long) MAX_RECORDS * Long.BYTES);

@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.RecordLink;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.CatchUpMessage;
@@ -11,8 +12,10 @@ import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
@@ -451,6 +454,39 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     @Test
+    void leaderWithAReplayMismatchServesNoStatement() {
+        storeWrongResultAndStartBareMajority();
+        ActiveFault restriction = restrictCandidates(List.of(3));
+        crashNodes(List.of(1, 2));
+        startNodes(List.of(1, 2));
+        simulation.waitUntil("node-3-serves", () -> getReplica(3).isServing());
+
+        assertThat(awaitReply(sendCall(3, createRecordRead(getEndOffset() - 3))))
+                .isInstanceOf(Reply.Failure.class);
+        restriction.heal();
+        startDefaultCluster();
+    }
+
+    @Test
+    void statementWaitsForAMajoritysResultsOfItsOwnRecordsOnly() {
+        commitPayments(2);
+        events.runFor(1000);
+        long newOffset = getEndOffset();
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.ResultReport);
+        CompletableFuture<Reply> append = sendAppend(1, 1);
+        simulation.waitUntil("append-applied", () -> getReplica(1).getState().getEndOffset() > newOffset);
+
+        CompletableFuture<Reply> oldRecord = sendCall(1, createRecordRead(newOffset - 1));
+        CompletableFuture<Reply> newRecord = sendCall(1, createRecordRead(newOffset));
+        events.runFor(500);
+
+        assertThat(oldRecord.getNow(null)).isInstanceOf(Reply.Value.class);
+        assertThat(List.of(append, newRecord)).noneMatch(CompletableFuture::isDone);
+        loss.heal();
+        assertThat(awaitReply(newRecord)).isInstanceOf(Reply.Value.class);
+    }
+
+    @Test
     void undecidedReplayMismatchOutlivesASnapshotAndARestart() {
         storeWrongResultAndStartBareMajority();
         getReplica(3).saveSnapshot();
@@ -569,6 +605,10 @@ class DivergenceScenarioTest extends Scenario {
         recipientIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
         writeAndCompareHashes();
         return silence;
+    }
+
+    private static Request createRecordRead(long offset) {
+        return Request.ReadRecords.of(List.of(offset), RecordLink.PRIMARY, 1, 0);
     }
 
     private void commitWrongResult() {

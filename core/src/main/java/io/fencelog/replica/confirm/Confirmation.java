@@ -69,6 +69,8 @@ public final class Confirmation {
     public void holdReply(Request request, Reply reply, Consumer<Reply> callback) {
         if (request instanceof Request.Query query && UnconfirmedQueries.isOutcome(reply)) {
             unconfirmedQueries.addQuery(query.query(), reply, callback);
+        } else if (request instanceof Request.ReadRecords read && reply instanceof Reply.Value) {
+            unconfirmedReplies.addRecords(read.getMaxOffset(), reply, callback);
         } else {
             unconfirmedReplies.addReply(reply, callback);
         }

@@ -3,6 +3,7 @@ package io.fencelog.replica.confirm;
 import io.fencelog.api.ErrorCode;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.raft.RaftLog;
@@ -48,6 +49,9 @@ final class UnconfirmedReplies {
     /** A majority has computed this replica's results through this index. */
     private long confirmedIndex;
 
+    /** The same holds for the records below this offset. */
+    private long confirmedEndOffset;
+
     /** The selected followers have a query for this index. It is 0 if the selection may have changed. */
     private long selectionIndex;
 
@@ -57,6 +61,7 @@ final class UnconfirmedReplies {
 
     private record HeldReply(
             long index,
+            long endOffset,
             long resultsHash,
             long startMillis,
             long startNanos,
@@ -114,6 +119,17 @@ final class UnconfirmedReplies {
             callback.accept(createFailure());
         } else {
             holdReply(reply, callback);
+        }
+    }
+
+    /** As {@link #addReply}, for the stored records of a {@link Request.ReadRecords}. Most are old, so they wait for no later result. */
+    void addRecords(long maxOffset, Reply reply, Consumer<Reply> callback) {
+        if (replica.hasDisputedResults()) {
+            callback.accept(createFailure());
+        } else if (maxOffset < confirmedEndOffset) {
+            callback.accept(reply);
+        } else {
+            addReply(reply, callback);
         }
     }
 
@@ -191,6 +207,7 @@ final class UnconfirmedReplies {
                 context.admission().recordConfirmationDelay(getBacklogDelayMillis());
                 confirmedHash = OptionalLong.of(first.resultsHash());
                 confirmedIndex = first.index();
+                confirmedEndOffset = first.endOffset();
                 completeFirst(first.reply());
             } else if (context.getNowMillis() - first.startMillis() >= timeoutMillis) {
                 completeFirst(createFailure());
@@ -206,6 +223,7 @@ final class UnconfirmedReplies {
     void failAll() {
         voters.clear();
         confirmedIndex = 0;
+        confirmedEndOffset = 0;
         selectionIndex = 0;
         while (!replies.isEmpty()) {
             completeFirst(createFailure());
@@ -238,6 +256,7 @@ final class UnconfirmedReplies {
     private void holdReply(Reply reply, Consumer<Reply> callback) {
         HeldReply held = new HeldReply(
                 applier.getAppliedIndex(),
+                applier.isStateLent() ? 0 : applier.getApplied().state.getEndOffset(),
                 applier.getResultsHash(),
                 context.getNowMillis(),
                 context.time().getMonotonicNanos(),
