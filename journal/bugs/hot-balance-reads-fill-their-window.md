@@ -24,6 +24,26 @@ whichever of its two sets of answers gets a majority. It has applied that index 
 
 The price is a second execution on a distant leader while entries are in flight, and that such a read waits for their commit: a slow disk among the majority now delays it too.
 
+## Two more causes
+
+On 27 machines, at 1,000,000 transfers and 100,000 reads per second on 120 shards, 3,859 reads of the hottest shard still failed, without any fault.
+
+- **The window was an equal share of the node's memory**: 264 reads at 120 shards, although a node led only four or five of them. Small queries now take `QueryBudget`, which the shards of a node share,
+  before their shard's own window. A voter queues checks beyond its share from a like budget. Large queries keep their equal share.
+- **A check that began while no majority was reachable went to too few voters**, and was repeated only after the 750 ms for a lost one. As the oldest check, it paused all queries of the shard meanwhile, which expire after 1 s.
+  A peer counts as unreachable after a short silence, or while its connection is congested. Such a check is now sent at the first tick with a reachable majority. Whether this happened in that run is unknown.
+
+The same scenario with 120 shards gave these medians and longest waits, in simulated ms:
+
+| Round trip | Reads/s | Further delay | Before | After |
+| --- | --- | --- | --- | --- |
+| 60 | 5,000 | none | 307; 532, and growing | 64; 70 |
+| 100 | 20,000 | none | 1,001; 1,101, and 80% failed | 104; 109 |
+| 60 | 5,000 | one voter lags by 150 | 1,001; 1,204, and 48% failed | 203; 213 |
+| 0 | 6,000 | the nodes take turns to be silent for 150 | 249; 758, with only the first fix | 1; 240 |
+
+Answering all waiting copies of one query by one execution was not built. It would serve a hot key at any rate, but leave the limit of 31,000 reads per round trip for a whole cluster, however many nodes it has.
+
 ## Wrong guess
 
 The pause after slow queries was suspected, because it measures the wall clock. The third row shows that stalls alone do nothing: they hit queries only in proportion to the queries' own time, and 100 ms of pause are deferred. It is unchanged.

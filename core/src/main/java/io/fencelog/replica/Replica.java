@@ -404,6 +404,7 @@ public final class Replica extends ReplicaCore {
         catchUp.stopSnapshotTransfers();
         confirmation.failReplies();
         stopService(new Reply.Failure(ErrorCode.SHARD_HALTED, reason));
+        queryRunner.dropChecks();
     }
 
     /** Records evidence that the disk was rolled back. */

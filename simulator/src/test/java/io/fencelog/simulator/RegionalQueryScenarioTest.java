@@ -11,10 +11,11 @@ import io.fencelog.protocol.Request;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Reads of a hot balance on the bare majority of nodes 1, 4 and 2, of which node 2 is in another region. */
+/** Reads of a hot balance. Without nodes 3 and 5, the majority is that of nodes 1, 4 and 2, of which node 2 is in another region. */
 class RegionalQueryScenarioTest extends Scenario {
     private static final int SHARD_COUNT = 40;
     private static final int LOAD_MILLIS = 2000;
@@ -30,36 +31,67 @@ class RegionalQueryScenarioTest extends Scenario {
     @ParameterizedTest
     @CsvSource({"20, false, true", "20, true, true", "80, true, false", "80, false, true", "80, true, true"})
     void readTakesOneRoundTrip(int roundTripMillis, boolean isTimeStolen, boolean isBalanceChanging) {
-        startRegions(roundTripMillis);
+        startRegions(roundTripMillis, SHARD_COUNT);
+        crashNodes(List.of(3, 5));
+        events.runFor(1000);
         if (isTimeStolen) {
             DivergentMachine.observeQueryResults(getReplica(1), result -> stallSomeQueries());
         }
-        long[] accounts = LedgerModel.findAccounts(SHARD, SHARD_COUNT);
 
+        assertThat(measureLongestWait(SHARD_COUNT, isBalanceChanging, QUERIES_PER_MILLI))
+                .isLessThan(2L * roundTripMillis);
+    }
+
+    /** An equal share of the node's memory holds 264 such reads. Node 4 is the leader's only neighbor, and lags by up to {@code maxLagMillis}. */
+    @ParameterizedTest
+    @CsvSource({"100, 0, 20", "60, 150, 5"})
+    void hotShardAmongManyHasMoreThanAnEqualShare(int roundTripMillis, int maxLagMillis, int queriesPerMilli) {
+        startRegions(roundTripMillis, 120);
+        crashNodes(List.of(3, 5));
+        events.runFor(1000);
+        network.raiseDelayGradually(packet -> packet.isBetweenNodes() && packet.senderId() == 4, maxLagMillis, 1000);
+
+        assertThat(measureLongestWait(120, true, queriesPerMilli))
+                .isLessThan(2L * Math.max(roundTripMillis, maxLagMillis));
+    }
+
+    /** The nodes take turns to be silent, so a check sometimes begins while the leader considers no majority alive. */
+    @Test
+    void checkThatReachedNoMajorityIsSentOnceOneIsAlive() {
+        int silenceMillis = 150;
+        startRegions(0, SHARD_COUNT);
+        ActiveFault silence = network.delayPackets(packet ->
+                packet.isBetweenNodes() && (events.getNowMillis() / silenceMillis + packet.senderId()) % 3 == 0
+                        ? silenceMillis - events.getNowMillis() % silenceMillis
+                        : 0);
+
+        assertThat(measureLongestWait(SHARD_COUNT, true, 1)).isLessThan(3L * silenceMillis);
+        silence.heal();
+    }
+
+    private long measureLongestWait(int shardCount, boolean isBalanceChanging, int queriesPerMilli) {
+        assertThat(getReplica(1).isServing()).isTrue();
+        long[] accounts = LedgerModel.findAccounts(SHARD, shardCount);
         for (int millis = 0; millis < LOAD_MILLIS; millis++) {
             Payment deposit = Payment.create(simulation.context, new LedgerOperation.Deposit(accounts[0], 1), 0);
             var unused = sendCall(1, new Command.Append(RecordBatch.encode(SESSION, millis + 1, List.of(deposit))));
-            sendQueries(accounts[isBalanceChanging ? 0 : 1]);
+            sendQueries(accounts[isBalanceChanging ? 0 : 1], queriesPerMilli);
             events.runFor(1);
         }
-        simulation.waitUntil("queries-answered", () -> waitsMillis.size() == LOAD_MILLIS * QUERIES_PER_MILLI);
+        simulation.waitUntil("queries-answered", () -> waitsMillis.size() == LOAD_MILLIS * queriesPerMilli);
 
-        Collections.sort(waitsMillis);
         assertThat(failures).isEmpty();
-        assertThat(Collections.max(waitsMillis)).isLessThan(2L * roundTripMillis);
+        return Collections.max(waitsMillis);
     }
 
-    private void startRegions(int roundTripMillis) {
-        startCluster(Profile.createForBacklogs(SHARD_COUNT));
+    private void startRegions(int roundTripMillis, int shardCount) {
+        startCluster(Profile.createForBacklogs(shardCount));
         callWithRetries(new Request.TransferLeader(1), SHARD);
         network.raiseDelayGradually(
                 packet -> packet.isBetweenNodes() && packet.senderId() % 3 != packet.receiverId() % 3,
                 roundTripMillis / 2,
                 500);
         events.runFor(1000);
-        crashNodes(List.of(3, 5));
-        events.runFor(1000);
-        assertThat(getReplica(1).isServing()).isTrue();
     }
 
     private void stallSomeQueries() {
@@ -68,10 +100,10 @@ class RegionalQueryScenarioTest extends Scenario {
         }
     }
 
-    private void sendQueries(long account) {
+    private void sendQueries(long account, int count) {
         long startMillis = events.getNowMillis();
         cluster.getNode(1).getProcess().submit(node -> {
-            for (int index = 0; index < QUERIES_PER_MILLI; index++) {
+            for (int index = 0; index < count; index++) {
                 getReplica(1).serve(new Request.Query(LedgerQuery.encodeBalance(account)), reply -> {
                     waitsMillis.add(events.getNowMillis() - startMillis);
                     if (!(reply instanceof Reply.Value)) {

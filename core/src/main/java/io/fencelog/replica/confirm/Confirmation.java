@@ -43,7 +43,10 @@ public final class Confirmation {
 
     public static QueryRunner createQueryRunner(ReplicaContext context) {
         // Twice the window leaves room for repeated checks.
-        return new QueryRunner(2 * UnconfirmedQueries.computeWindowBytes(context), context.time()::getMonotonicMillis);
+        return new QueryRunner(
+                2 * UnconfirmedQueries.computeWindowBytes(context),
+                context.admission().queries,
+                context.time()::getMonotonicMillis);
     }
 
     public void onReport(int senderId, RaftMessage.ResultReport report) {

@@ -20,6 +20,9 @@ final class HeldCheck {
     /** The voters that have got {@link #check} with its current index. */
     final IntArrayList askedIds = new IntArrayList();
 
+    /** The voters that have got it with any index. */
+    final IntArrayList recipientIds = new IntArrayList();
+
     RaftMessage.QueryCheck check;
     long sentMillis;
 
@@ -28,9 +31,9 @@ final class HeldCheck {
 
     final List<Vote> votes = new ArrayList<>();
 
-    /** A query that the leader has answered from its state at {@code index}. */
+    /** A query that the leader has answered from its state at {@code index}. It counts either in the node's budget, or in its shard's window. */
     @SuppressWarnings("ArrayRecordComponent")
-    record HeldQuery(byte[] query, long index, Reply answer, Consumer<Reply> callback) {
+    record HeldQuery(byte[] query, long index, Reply answer, boolean isInNodeBudget, Consumer<Reply> callback) {
         long countBytes() {
             return (long) OBJECT_BYTES
                     + query.length

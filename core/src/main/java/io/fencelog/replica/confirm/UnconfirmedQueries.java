@@ -6,12 +6,14 @@ import io.fencelog.protocol.Reply;
 import io.fencelog.raft.Leader;
 import io.fencelog.raft.Peers;
 import io.fencelog.replica.core.MessageRecovery;
+import io.fencelog.replica.core.QueryBudget;
 import io.fencelog.replica.core.QueryRunner;
 import io.fencelog.replica.core.ReplicaContext;
 import io.fencelog.replica.core.ReplicaCore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -44,7 +46,7 @@ final class UnconfirmedQueries {
     /** Beyond a round trip. It includes the leader's own execution, so it bounds the time for which the checks in flight occupy a voter. */
     private static final long MAX_VOTE_DELAY_MILLIS = 100;
 
-    /** The queries in flight of all shards. Appends share their connections, so this is far below a peer's congestion threshold. */
+    /** The queries in flight of all shards, besides the small ones of {@link QueryBudget}. Appends share their connections, so this is far below a peer's congestion threshold. */
     private static final long MAX_NODE_QUERY_BYTES = 512 << 10;
 
     private static final int MAX_QUERIES_PER_CHECK = 64;
@@ -68,6 +70,9 @@ final class UnconfirmedQueries {
 
     /** The checks that are not late yet, in the same order. Completed ones leave from the front. */
     private final Queue<HeldCheck> timelyChecks = new ArrayDeque<>();
+
+    /** The checks that have gone to no majority, because too many voters were silent or congested. They may have completed since. */
+    private final Set<HeldCheck> unsentChecks = new LinkedHashSet<>();
 
     /** The queries of this flush that have no check yet. */
     private List<HeldCheck.HeldQuery> uncheckedQueries = new ArrayList<>();
@@ -170,6 +175,9 @@ final class UnconfirmedQueries {
 
     /** Expires checks, and repeats those whose votes disagree or are missing. */
     void tick() {
+        if (!unsentChecks.isEmpty()) {
+            sendUnsentChecks();
+        }
         if (checksById.isEmpty()) {
             return;
         }
@@ -199,6 +207,7 @@ final class UnconfirmedQueries {
         List<HeldCheck.HeldQuery> unchecked = uncheckedQueries;
         uncheckedQueries = new ArrayList<>();
         timelyChecks.clear();
+        unsentChecks.clear();
         List.copyOf(checksById.values()).forEach(held -> failCheck(held, failure));
         unchecked.forEach(query -> completeQuery(query, failure));
     }
@@ -231,10 +240,15 @@ final class UnconfirmedQueries {
     }
 
     private HeldCheck.HeldQuery holdQuery(byte[] query, Reply answer, Consumer<Reply> callback) {
-        HeldCheck.HeldQuery held = new HeldCheck.HeldQuery(query, replica.getAppliedIndex(), answer, callback);
+        boolean isInNodeBudget = answer instanceof Reply.Value value
+                && context.admission().queries.tryHoldQuery(query.length, value.bytes().length, heldCount);
+        HeldCheck.HeldQuery held =
+                new HeldCheck.HeldQuery(query, replica.getAppliedIndex(), answer, isInNodeBudget, callback);
         heldCount++;
-        heldBytes += held.countBytes();
-        heldQueryBytes += query.length;
+        if (!isInNodeBudget) {
+            heldBytes += held.countBytes();
+            heldQueryBytes += query.length;
+        }
         return held;
     }
 
@@ -398,16 +412,23 @@ final class UnconfirmedQueries {
         Peers peers = context.raft().peers();
         int ownId = context.raft().nodeId();
         // A delivery waits for its one page, which must not starve behind appends.
-        boolean ignoresCongestion =
-                previous.recovery() && !quorum.isMetBy(nodeId -> nodeId == ownId || selector.isReachable(nodeId));
+        boolean ignoresCongestion = previous.recovery() && !isMajorityReachable();
+        boolean hasSkippedVoter = false;
         for (int nodeId : replica.getMembership().voters()) {
-            if (nodeId != ownId
-                    && filter.test(nodeId)
-                    && (ignoresCongestion ? peers.isAlive(nodeId) : selector.isReachable(nodeId))) {
+            if (nodeId == ownId || !filter.test(nodeId)) {
+                continue;
+            }
+            if (ignoresCongestion ? peers.isAlive(nodeId) : selector.isReachable(nodeId)) {
                 peers.send(nodeId, held.check);
                 held.askedIds.addInt(nodeId);
+                held.recipientIds.addInt(nodeId);
                 selector.onRequestSent(nodeId, VoterSelector.Subject.QUERIES, previous.checkId());
+            } else {
+                hasSkippedVoter = true;
             }
+        }
+        if (hasSkippedVoter && !hasMajorityOfRecipients(held)) {
+            unsentChecks.add(held);
         }
         if (!held.hasCurrentVote(ownId) && (filter.test(ownId) || index > getCommitIndex())) {
             held.askedIds.addInt(ownId);
@@ -415,6 +436,22 @@ final class UnconfirmedQueries {
             replica.requestFlush();
         }
         held.sentMillis = context.time().getMonotonicMillis();
+    }
+
+    /** The oldest check without votes pauses all queries, so it must not wait for the interval after which a lost one is repeated. */
+    private void sendUnsentChecks() {
+        unsentChecks.removeIf(held -> !checksById.containsKey(held.check.checkId()) || hasMajorityOfRecipients(held));
+        if (isMajorityReachable()) {
+            List.copyOf(unsentChecks).forEach(held -> sendCheck(held, nodeId -> true));
+        }
+    }
+
+    private boolean hasMajorityOfRecipients(HeldCheck held) {
+        return quorum.isMetBy(nodeId -> nodeId == context.raft().nodeId() || held.recipientIds.containsInt(nodeId));
+    }
+
+    private boolean isMajorityReachable() {
+        return quorum.isMetBy(nodeId -> nodeId == context.raft().nodeId() || selector.isReachable(nodeId));
     }
 
     /** Returns the lowest index that no follower can have passed when a check arrives, so that all answer from one state, however often it changes. */
@@ -452,8 +489,12 @@ final class UnconfirmedQueries {
 
     private void completeQuery(HeldCheck.HeldQuery query, Reply reply) {
         heldCount--;
-        heldBytes -= query.countBytes();
-        heldQueryBytes -= query.query().length;
+        if (query.isInNodeBudget()) {
+            context.admission().queries.releaseQuery();
+        } else {
+            heldBytes -= query.countBytes();
+            heldQueryBytes -= query.query().length;
+        }
         query.callback().accept(reply);
     }
 

@@ -15,6 +15,7 @@ public final class Admission {
 
     private static final int AVERAGED_CONFIRMATION_COUNT = 8;
 
+    public final QueryBudget queries = new QueryBudget();
     final ResultBudget results;
 
     private final Storage storage;

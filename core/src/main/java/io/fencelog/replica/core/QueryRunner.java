@@ -27,6 +27,7 @@ public final class QueryRunner {
     private static final long EXPIRY_MILLIS = 750;
 
     private final LongSupplier clockMillis;
+    private final QueryBudget budget;
     private final List<ReceivedCheck> receivedChecks = new ArrayList<>();
     private List<Answer> collectedAnswers = new ArrayList<>();
 
@@ -58,8 +59,9 @@ public final class QueryRunner {
         }
     }
 
-    /** {@code clockMillis} is monotonic, and the thread that applies calls it too. */
-    public QueryRunner(long maxBytes, LongSupplier clockMillis) {
+    /** Checks beyond {@code maxBytes} need room in {@code budget}. {@code clockMillis} is monotonic, and the thread that applies calls it too. */
+    public QueryRunner(long maxBytes, QueryBudget budget, LongSupplier clockMillis) {
+        this.budget = budget;
         this.clockMillis = clockMillis;
         this.maxBytes = maxBytes;
     }
@@ -102,10 +104,19 @@ public final class QueryRunner {
     }
 
     public void addCheck(RaftMessage.QueryCheck check) {
-        if (check.term() == term && queuedBytes < maxBytes) {
+        if (check.term() == term && (queuedBytes < maxBytes || budget.canQueueCheck(queuedBytes - maxBytes))) {
             receivedChecks.add(new ReceivedCheck(check, clockMillis.getAsLong() + EXPIRY_MILLIS));
-            queuedBytes += countBytes(check);
+            setQueuedBytes(queuedBytes + countBytes(check));
         }
+    }
+
+    /** Drops every check, and returns its memory to the node. Requires that the state is not lent. */
+    public void dropChecks() {
+        receivedChecks.clear();
+        scheduledChecks.clear();
+        answers.clear();
+        scheduledBytes = 0;
+        setQueuedBytes(0);
     }
 
     public boolean hasChecks() {
@@ -144,7 +155,7 @@ public final class QueryRunner {
         collectedAnswers.addAll(answers);
         answers.clear();
         answerBytes = 0;
-        queuedBytes = scheduledBytes;
+        setQueuedBytes(scheduledBytes);
     }
 
     /** Runs the scheduled checks through {@code appliedIndex}. Called by the thread that has {@code state}. */
@@ -155,6 +166,11 @@ public final class QueryRunner {
             scheduledBytes -= countBytes(received.check());
             runIfValid(state, appliedIndex, received);
         }
+    }
+
+    private void setQueuedBytes(long bytes) {
+        budget.addQueuedBytes(Math.max(maxBytes, bytes) - Math.max(maxBytes, queuedBytes));
+        queuedBytes = bytes;
     }
 
     private void runIfValid(ShardState state, long appliedIndex, ReceivedCheck received) {
@@ -168,7 +184,7 @@ public final class QueryRunner {
             List<byte[]> values = new ArrayList<>(check.queries().size());
             for (byte[] query : check.queries()) {
                 byte[] value = check.recovery() ? MessageRecovery.runCheck(state, query) : runQuery(state, query);
-                answerBytes += value.length;
+                answerBytes += Math.max(0, value.length - QueryBudget.MAX_SMALL_ANSWER_BYTES);
                 values.add(value);
                 if (values.size() < check.queries().size() && answerBytes >= 2 * maxBytes) {
                     // The leader's answers fit in its window, so these differ.
