@@ -96,6 +96,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [A snapshot stream had no available bytes](snapshot-stream-available.md)
 - [A tie of hashes ended when a voter disconnected](tie-ends-with-a-disconnect.md)
 - [A diverged follower later served its wrong results](unchecked-follower-results.md)
+- [A statement showed results that were in dispute](statement-of-disputed-results.md)
 
 ## Idempotency keys
 
