@@ -76,6 +76,10 @@ ROWS = {
     "capacity": Row("capacity-64-clients", CAPACITY, rate=1_000_000),
     "capacity-one-shard": Row("capacity-one-shard", CAPACITY, shard_count=1, rate=1_000_000),
     "capacity-keys": Row("keys-capacity-random", CAPACITY, rate=500_000),
+    "hot-payer": Row("hot-payer", f"{CAPACITY} readP99Ms"),
+    "hot-payee": Row("hot-payee", f"{CAPACITY} readP99Ms"),
+    "keys-lookups": Row("keys-lookups", f"{LATENCY} readP99Ms resolveP99Ms"),
+    "cards": Row("cards", LATENCY),
     "keys-overload": Row("keys-overload", STALL, core_count=8),
     "keys-restart": Row("keys-restart", STALL, core_count=8),
     "sessions-restart": Row("sessions-restart", STALL, core_count=8),
@@ -213,6 +217,7 @@ def compute_figures(result: Json) -> Figures:
         **({"shardP99Ms": result["worstShard"]["p99Ms"]} if "worstShard" in result else {}),
         "stallMs": result["check"]["maxWriteStallMs"],
         "creditP99Ms": result["creditLag"]["p99Ms"],
+        "resolveP99Ms": result["resolves"]["p99Ms"],
         "sendLagP99Ms": result["sendLag"]["p99Ms"],
         "overloadRate": statistics.mean(overloaded),
     }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * On a new ledger cluster, prints the nodes' CPU time per keyed transfer and per hold with its capture, in alternating rounds. It
+ * On a new ledger cluster, prints the nodes' CPU time and the elapsed time per keyed transfer and per hold with its capture, in alternating rounds. It
  * then prints the waits of transfers before and while HOLD_COUNT holds expire at once.
  *
  * <pre>
@@ -36,6 +36,9 @@ final class CardCost {
     private final KeyedLedgerClient ledger;
     private final List<ProcessHandle> nodes;
 
+    /** Per payment. An event loop may poll, so the CPU time can include its waits. */
+    private record Cost(double cpuMicros, double elapsedMicros) {}
+
     private CardCost(KeyedLedgerClient ledger, List<ProcessHandle> nodes) {
         this.ledger = ledger;
         this.nodes = nodes;
@@ -51,8 +54,10 @@ final class CardCost {
                 .deadline(Duration.ofMinutes(1))
                 .connectTransport()) {
             CardCost benchmark = new CardCost(new KeyedLedgerClient(transport), nodes);
-            benchmark.compareCosts(Integer.parseInt(arguments[1]));
-            benchmark.expireHolds(Integer.parseInt(arguments[2]));
+            Cost card = benchmark.compareCosts(Integer.parseInt(arguments[1]));
+            if (Integer.parseInt(arguments[2]) > 0) {
+                benchmark.expireHolds(Integer.parseInt(arguments[2]), card);
+            }
             AuditReport report = LedgerAudit.run(transport).join();
             if (!report.violations().isEmpty()) {
                 throw new IllegalStateException("the audit failed: " + report);
@@ -60,21 +65,28 @@ final class CardCost {
         }
     }
 
-    private void compareCosts(int count) {
-        measureCpuMicros(ACCOUNT_COUNT, account -> ledger.deposit(createKey(), account, 1L << 40));
+    /** Returns the last cost of a hold with its capture. */
+    private Cost compareCosts(int count) {
+        Cost card = measureCost(ACCOUNT_COUNT, account -> ledger.deposit(createKey(), account, 1L << 40));
         for (int round = 0; round < ROUND_COUNT; round++) {
-            double transferMicros = measureCpuMicros(count, this::postTransfer);
-            double cardMicros = measureCpuMicros(count, this::postCardPayment);
+            Cost transfer = measureCost(count, this::postTransfer);
+            card = measureCost(count, this::postCardPayment);
             System.out.printf(
-                    "CPU of all nodes: transfer %.1f us, hold and capture %.1f us, ratio %.2f%n",
-                    transferMicros, cardMicros, cardMicros / transferMicros);
+                    "transfer, hold and capture, ratio: CPU of all nodes %.1f us, %.1f us, %.2f; elapsed %.1f us, %.1f us, %.2f%n",
+                    transfer.cpuMicros(),
+                    card.cpuMicros(),
+                    card.cpuMicros() / transfer.cpuMicros(),
+                    transfer.elapsedMicros(),
+                    card.elapsedMicros(),
+                    card.elapsedMicros() / transfer.elapsedMicros());
         }
+        return card;
     }
 
-    private void expireHolds(int holdCount) {
-        // Allows for 20,000 holds per second, and for the transfers that are timed before the expiry.
-        long deadlineMillis = System.currentTimeMillis() + holdCount / 20 + 15_000;
-        measureCpuMicros(holdCount, index -> ledger.placeHold(
+    private void expireHolds(int holdCount, Cost card) {
+        // Allows each hold the time of one with its capture, and for the transfers that are timed before the expiry.
+        long deadlineMillis = System.currentTimeMillis() + (long) (holdCount * card.elapsedMicros() / 1000) + 15_000;
+        measureCost(holdCount, index -> ledger.placeHold(
                 createKey(), getPayer(index), 1, Duration.ofMillis(deadlineMillis - System.currentTimeMillis()), null));
         timeTransfers("before the expiry");
         if (countHeldAmount() == 0) {
@@ -131,8 +143,9 @@ final class CardCost {
                         createKey(), getPayer(index), holdKey, List.of(new Leg(getPayee(index), 10)), null));
     }
 
-    private double measureCpuMicros(int count, IntFunction<CompletableFuture<LedgerOutcome>> payment) {
-        long startNanos = getCpuNanos();
+    private Cost measureCost(int count, IntFunction<CompletableFuture<LedgerOutcome>> payment) {
+        long startNanos = System.nanoTime();
+        long startCpuNanos = getCpuNanos();
         Semaphore window = new Semaphore(WINDOW);
         AtomicReference<Throwable> firstFailure = new AtomicReference<>();
         for (int index = 0; index < count; index++) {
@@ -146,7 +159,7 @@ final class CardCost {
         if (firstFailure.get() != null) {
             throw new IllegalStateException("a payment failed", firstFailure.get());
         }
-        return (getCpuNanos() - startNanos) / 1000.0 / count;
+        return new Cost((getCpuNanos() - startCpuNanos) / 1000.0 / count, (System.nanoTime() - startNanos) / 1000.0 / count);
     }
 
     private long getCpuNanos() {
