@@ -11,6 +11,7 @@ import io.fencelog.raft.HardState;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.FileName;
+import io.fencelog.storage.file.PausableExecutor;
 import io.fencelog.storage.file.StorageExecutors;
 import io.fencelog.storage.file.StorageOptions;
 import io.fencelog.storage.file.TaskRunner;
@@ -75,8 +76,7 @@ final class StorageFixture implements TimeSource {
     }
 
     static StorageOptions createOptions(int segmentBytes) {
-        return new StorageOptions(
-                32 << 10, 64 << 10, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, 64 << 10, nanos -> {});
+        return new StorageOptions(32 << 10, 64 << 10, segmentBytes, 400, 4 << 10, 64 << 10, 400 << 10, 64 << 10, 1);
     }
 
     /** Returns an open storage whose shard 0 is trusted and has applied {@code entryCount} entries of term 1. */
@@ -334,6 +334,7 @@ final class StorageFixture implements TimeSource {
                         addQueue(),
                         addQueue(),
                         addQueue(),
+                        PausableExecutor.withoutPauses(addQueue()),
                         addQueue(),
                         Stream.generate(this::addQueue).limit(keyReaderCount).toList());
     }

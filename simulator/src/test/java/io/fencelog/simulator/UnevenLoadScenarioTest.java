@@ -7,6 +7,7 @@ import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TrafficClass;
 import io.fencelog.storage.disk.MemoryDisk;
 import io.fencelog.storage.file.DiskScheduler;
+import io.fencelog.storage.file.StorageOptions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -168,7 +169,9 @@ class UnevenLoadScenarioTest extends LoadScenario {
     /** The base of the budget holds 160 of these calls, and over 450 are in transit. */
     @Test
     void budgetCoversTheRoundTripsOfABusyShard() {
-        startCluster(Profile.createForBacklogs(1));
+        // A frame is a quarter of a WAL file. With files of 2 MiB, these disks would store less than the 6 MB/s of this
+        // load.
+        startCluster(Profile.createForBacklogs(1).withStorageOptions(StorageOptions.forHeap(256 << 20)));
         load = new OpenLoopLoad(simulation, Routing.LEADER, 3000);
         checker = new BacklogChecker(simulation, load);
         // The delay of the disks keeps the base from growing.
@@ -179,7 +182,7 @@ class UnevenLoadScenarioTest extends LoadScenario {
         load.setRate(SHARD, 2000);
         events.runFor(3000);
 
-        assertThat(load.measureP99Millis(1000)).isLessThan(1000);
+        assertThat(load.measureP99Millis(1000)).isLessThan(600);
     }
 
     private void startLoad(Routing routing, int shardRate) {
