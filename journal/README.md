@@ -156,6 +156,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Two filters per replica instead of one per run](key-filters.md)
 - [The slowest commits at peak](tail-latency.md)
 - [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
+- [HTTP, lookups and hot accounts against 0.5.0](paths-against-0.5.0.md)
 - [Scale](scale.md)
 - [Catch-up and restarts on eight cores](eight-cores.md)
 - [Release 0.4.0 on separate machines](separate-machines.md)

@@ -76,6 +76,10 @@ The idle machine also alternated three times with a build that has the old table
 | p99 in ms | 10.8, 10.1, 11.2 | 10.2, 10.0, 9.4 |
 | State in MB, of a limit of 566 | 342, 345, 343 | 388, 390, 389 |
 
+## Capacity with and without links
+
+`benchmarks/ledger.sh . capacity` saturates the nodes. [without-links.patch](../experiments/without-links.patch) is the control.
+
 ## The feed
 
 | Option | Verdict |

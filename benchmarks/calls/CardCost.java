@@ -84,8 +84,8 @@ final class CardCost {
     }
 
     private void expireHolds(int holdCount, Cost card) {
-        // Allows each hold the time of one with its capture, and for the transfers that are timed before the expiry.
-        long deadlineMillis = System.currentTimeMillis() + (long) (holdCount * card.elapsedMicros() / 1000) + 15_000;
+        // Allows each hold two thirds of the time of one with its capture, and for the transfers that are timed before the expiry.
+        long deadlineMillis = System.currentTimeMillis() + (long) (holdCount * card.elapsedMicros() / 1500) + 15_000;
         measureCost(holdCount, index -> ledger.placeHold(
                 createKey(), getPayer(index), 1, Duration.ofMillis(deadlineMillis - System.currentTimeMillis()), null));
         timeTransfers("before the expiry");
