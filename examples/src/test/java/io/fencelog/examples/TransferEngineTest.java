@@ -2,12 +2,12 @@ package io.fencelog.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
 import io.fencelog.testkit.EmbeddedCluster;
 import io.fencelog.testkit.Polling;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -34,12 +34,9 @@ class TransferEngineTest {
                 IntStream.rangeClosed(1, PAYMENT_COUNT)
                         .mapToObj(id -> "payment-%d,%d,%d,%d".formatted(id, id % PAYER_COUNT, FIRST_PAYEE + id, id))
                         .toList());
-        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
-                        .shards(3)
-                        .stateMachine("ledger")
-                        .start();
+        try (EmbeddedCluster cluster = startLedger(3, 3);
                 FencelogTransport transport =
-                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+                        cluster.connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             for (int payer = 0; payer < PAYER_COUNT; payer++) {
                 ledger.deposit("funding", payer, 1_000_000).join();
@@ -74,13 +71,9 @@ class TransferEngineTest {
     @Timeout(120)
     void continuesToTheLineThatReleasesAHeldCredit(@TempDir Path directory) throws Exception {
         Path file = Files.write(directory.resolve("payments.csv"), List.of("held,5,2,100", "release,2,5,100"));
-        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
-                        .nodes(1)
-                        .shards(2)
-                        .stateMachine("ledger")
-                        .start();
+        try (EmbeddedCluster cluster = startLedger(1, 2);
                 FencelogTransport transport =
-                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+                        cluster.connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             ledger.deposit("funding", 5, 100).join();
             ledger.deposit("funding", 2, Long.MAX_VALUE).join();
@@ -101,12 +94,9 @@ class TransferEngineTest {
                 IntStream.range(0, PAYMENT_COUNT)
                         .mapToObj(id -> "payment-" + id + (id % 2 == 0 ? ",5,2,100" : ",2,5,100"))
                         .toList());
-        try (EmbeddedCluster cluster = EmbeddedCluster.builder()
-                        .shards(2)
-                        .stateMachine("ledger")
-                        .start();
+        try (EmbeddedCluster cluster = startLedger(3, 2);
                 FencelogTransport transport =
-                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+                        cluster.connectTransport()) {
             new KeyedLedgerClient(transport).deposit("funding", 5, 100).join();
             try (JavaProcess engine =
                     new JavaProcess(directory, TransferEngine.class.getName(), cluster.getServers(), file.toString())) {
@@ -115,5 +105,9 @@ class TransferEngineTest {
                         .hasSize(PAYMENT_COUNT);
             }
         }
+    }
+
+    private static EmbeddedCluster startLedger(int nodeCount, int shardCount) throws IOException {
+        return EmbeddedCluster.builder().nodes(nodeCount).shards(shardCount).stateMachine("ledger").start();
     }
 }

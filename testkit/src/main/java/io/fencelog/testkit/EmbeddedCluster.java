@@ -1,5 +1,7 @@
 package io.fencelog.testkit;
 
+import io.fencelog.client.FencelogClient;
+import io.fencelog.client.FencelogTransport;
 import io.fencelog.api.StateMachine;
 import io.fencelog.client.ClientBuilder;
 import io.fencelog.client.FencelogClient;
@@ -98,6 +100,11 @@ public final class EmbeddedCluster implements AutoCloseable {
     /** Returns the client addresses of all nodes, as {@code HOST:PORT,...}. */
     public String getServers() {
         return config.nodes().stream().map(node -> getServer(node.id())).collect(Collectors.joining(","));
+    }
+
+    /** Connects a transport with default options to all nodes. The caller closes it. */
+    public FencelogTransport connectTransport() {
+        return FencelogClient.builder().servers(getServers()).connectTransport();
     }
 
     /** Returns the client address of one node, as {@code HOST:PORT}. */

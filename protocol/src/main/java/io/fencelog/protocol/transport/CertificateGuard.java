@@ -62,6 +62,14 @@ public final class CertificateGuard extends ChannelDuplexHandler {
         }
     }
 
+    /** Sends no alert during the handshake. It could be plaintext, which a remote side that has its keys reports as a bad cipher. */
+    @Override
+    public void close(ChannelHandlerContext context, ChannelPromise promise) {
+        ChannelHandlerContext tlsContext =
+                tls.handshakeFuture().isDone() ? null : context.pipeline().context(tls);
+        (tlsContext == null ? context : tlsContext).close(promise);
+    }
+
     /** A cipher decrypts a heap buffer in place, but allocates two arrays for each record in a direct one. */
     private static ByteBuf cumulateOnHeap(ByteBufAllocator allocator, ByteBuf cumulation, ByteBuf input) {
         try {

@@ -18,6 +18,7 @@ import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -315,7 +316,7 @@ public final class MessageChannel {
 
         @Override
         public void onHandshakeFailure(Throwable cause) {
-            close("TLS handshake failed: " + findRootCause(cause));
+            close(isAbandonedDial(cause) ? CLOSED_BEFORE_HELLO : "TLS handshake failed: " + findRootCause(cause));
         }
 
         @Override
@@ -323,7 +324,13 @@ public final class MessageChannel {
             if (!(cause instanceof IOException || cause instanceof DecoderException)) {
                 listener.onInternalError(cause);
             }
-            close(findRootCause(cause).toString());
+            close(isAbandonedDial(cause) ? CLOSED_BEFORE_HELLO : findRootCause(cause).toString());
+        }
+
+        /** Returns whether {@code cause} says only that the dialer closed or reset its socket before its Hello. */
+        private boolean isAbandonedDial(Throwable cause) {
+            Throwable rootCause = findRootCause(cause);
+            return !dialed && !established && rootCause instanceof IOException && !(rootCause instanceof SSLException);
         }
 
         @Override

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.fencelog.api.Committed;
 import io.fencelog.api.LogRecord;
-import io.fencelog.client.FencelogClient;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.util.List;
@@ -20,7 +19,7 @@ class KeyedLedgerClientTest {
                         .stateMachine("ledger")
                         .start();
                 FencelogTransport transport =
-                        FencelogClient.builder().servers(cluster.getServers()).connectTransport()) {
+                        cluster.connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             LedgerOutcome refused = ledger.transfer("early", 5, 2, 40).join();
             ledger.deposit("funding", 5, 100).join();
