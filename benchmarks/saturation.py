@@ -58,7 +58,7 @@ def read_thread_seconds(process_ids: list[int]) -> Totals:
     """Returns the time on a processor of each kind of thread, and under `KIND~` its time in a run queue."""
     seconds: Totals = collections.Counter()
     for process_id in process_ids:
-        for task in Path(f"/proc/{process_id}/task").iterdir():
+        for task in Path("/proc").glob(f"{process_id}/task/*"):
             try:
                 kind = get_thread_kind((task / "comm").read_text().strip())
                 running_nanos, waiting_nanos, _ = map(int, (task / "schedstat").read_text().split())

@@ -55,7 +55,7 @@ class OverloadRefusalTest {
             });
 
             assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED);
-            assertThat(refusal).hasMessageContaining("shard=0 commits appends more slowly");
+            assertThat(refusal).hasMessageContaining("shard=0 has stalled or commits appends more slowly");
             node.responder = responder;
             outcomes.forEach(CompletableFuture::join);
             assertThat(client.getBacklog().pendingCount()).isZero();

@@ -37,6 +37,16 @@ public record ClientOptions(
         return Math.max(ClientCore.TICK_MILLIS, getOverloadWaitMillis() / 8);
     }
 
+    /** Returns how long a shard may commit nothing before its backlog is an overload. By default, that is the longest promised stall. */
+    long getMaxOutageMillis() {
+        return Math.max(getOverloadWaitMillis(), deadlineMillis / 2);
+    }
+
+    /** Returns how long a larger window may take to raise a shard's rate. */
+    long getWindowGraceMillis() {
+        return getOverloadWaitMillis() * 5 / 8;
+    }
+
     /** Returns how long a request waits behind an unsent one. It is short enough that the former does not time out. */
     long getUnsentTimeoutMillis() {
         return requestTimeoutMillis / 2;

@@ -8,7 +8,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 public final class ShardBacklog {
     private static final int NO_LIMIT = Integer.MAX_VALUE;
-    private static final long NO_SLOWDOWN = Long.MIN_VALUE;
+
+    /** No limit is lower, so a small caller is never refused, and a shard that has recovered can show its rate. */
+    private static final int MIN_LIMIT = 64;
 
     /** The weight of the latest period in a mean rate. */
     private static final double PERIOD_WEIGHT = 0.25;
@@ -19,8 +21,11 @@ public final class ShardBacklog {
     /** It also ends after this many periods without a refusal. */
     private static final int RELIEF_PERIOD_COUNT = 4;
 
-    /** A rate below this share of a recent one shows a fault, unless the load exceeds that recent rate by the inverse. */
-    private static final double SLOWDOWN_RATIO = 0.75;
+    /** The records in flight must pass their maximum by this factor to show that the node's window grows. */
+    private static final double WINDOW_GROWTH_FACTOR = 1.2;
+
+    /** After an outage, a shard may be slow for this multiple of its duration, as restarted nodes are. */
+    private static final int WARM_UP_FACTOR = 2;
 
     private final ClientOptions options;
     private final AtomicInteger pendingCount = new AtomicInteger();
@@ -39,17 +44,20 @@ public final class ShardBacklog {
     private long saturatedMillis;
     private double answeredPerMilli;
     private double offeredPerMilli;
-    /** The highest {@link #answeredPerMilli}. It expires one deadline after the last rate near it. */
-    private double peakPerMilli;
-
-    private long peakEndMillis;
-
-    /** One deadline after the rate first fell below the peak since the shard became saturated. */
-    private long slowdownEndMillis = NO_SLOWDOWN;
-
-    private long silentMillis;
     private int periodsWithoutRefusal;
-    private long graceEndMillis = Long.MIN_VALUE;
+
+    // These three count from the last period in which the shard was not saturated.
+    private int maxInFlightCount;
+    private long outageMillis;
+    private boolean hasOutageEnded;
+
+    // The shard does not become overloaded before any of these three times.
+    private long outageGraceEndMillis = Long.MIN_VALUE;
+    private long windowGraceEndMillis = Long.MIN_VALUE;
+    private long refusalGraceEndMillis = Long.MIN_VALUE;
+
+    /** One deadline after the last overload. An earlier outage belongs to the same fault, and gets no grace period. */
+    private long faultEndMillis = Long.MIN_VALUE;
 
     ShardBacklog(ClientOptions options) {
         this.options = options;
@@ -92,7 +100,7 @@ public final class ShardBacklog {
 
     /** The backlog of a full or closed shard is no overload, and its appends must fail with their real cause. */
     void onSelectiveRefusal(long nowMillis) {
-        startGracePeriod(nowMillis);
+        refusalGraceEndMillis = nowMillis + options.deadlineMillis();
         maxPendingCount = NO_LIMIT;
     }
 
@@ -110,13 +118,12 @@ public final class ShardBacklog {
         offeredPerMilli += weight * (offeredCount / durationMillis - offeredPerMilli);
         isSaturated = periodAnsweredCount < periodStartCount;
         saturatedMillis = isSaturated ? saturatedMillis + durationMillis : 0;
-        if (periodAnsweredCount > 0) {
-            answeredPerMilli += weight * ((double) periodAnsweredCount / durationMillis - answeredPerMilli);
+        if (isOverloaded()) {
+            faultEndMillis = nowMillis + options.deadlineMillis();
         }
-        updatePeak(nowMillis);
-        silentMillis = isSaturated && periodAnsweredCount == 0 ? silentMillis + durationMillis : 0;
-        if (2 * silentMillis >= options.getOverloadWaitMillis()) {
-            startGracePeriod(nowMillis);
+        boolean isInOutage = updateGracePeriods(nowMillis, durationMillis);
+        if (periodAnsweredCount > 0 || (isSaturated && !isInOutage)) {
+            answeredPerMilli += weight * ((double) periodAnsweredCount / durationMillis - answeredPerMilli);
         }
         periodsWithoutRefusal = refusedCount > 0 ? 0 : Math.min(periodsWithoutRefusal + 1, RELIEF_PERIOD_COUNT);
         if (periodsWithoutRefusal == RELIEF_PERIOD_COUNT || offeredPerMilli < RELIEF_RATIO * answeredPerMilli) {
@@ -128,7 +135,7 @@ public final class ShardBacklog {
     }
 
     /**
-     * Sets a limit if the shard answers, falls further behind, and would take too long for its unsent appends.
+     * Sets a limit if the shard falls further behind, and would take too long for its unsent appends.
      *
      * @param isOtherOverloaded if so, a lasting backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
      */
@@ -137,41 +144,49 @@ public final class ShardBacklog {
         long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getOverloadWaitMillis();
         if (!isOverloaded()
                 && isSaturated
-                && silentMillis == 0
-                && nowMillis >= graceEndMillis
-                && (isLasting || !hasSlowedDown(nowMillis))
+                && nowMillis >= Math.max(outageGraceEndMillis, refusalGraceEndMillis)
+                && (isLasting || nowMillis >= windowGraceEndMillis)
                 && offeredPerMilli > answeredPerMilli
-                && periodStartCount - inFlightCount > answeredPerMilli * maxWaitMillis) {
+                && periodStartCount - inFlightCount > Math.max(MIN_LIMIT, answeredPerMilli * maxWaitMillis)) {
             periodsWithoutRefusal = 0;
             updateLimit();
         }
     }
 
-    /** Leaves room for the unsent appends that the shard answers in one period. */
+    /** Leaves room for the unsent appends that the shard answers in one period, unless those in flight are late already. */
     void updateLimit() {
-        maxPendingCount = inFlightCount + (int) Math.ceil(answeredPerMilli * options.getBacklogPeriodMillis());
+        double limit = Math.min(
+                inFlightCount + answeredPerMilli * options.getBacklogPeriodMillis(),
+                answeredPerMilli * options.getOverloadWaitMillis());
+        maxPendingCount = Math.max(MIN_LIMIT, (int) Math.ceil(limit));
     }
 
-    /** Returns whether the backlog comes from a fall of the shard's rate, as after a rise of its round trip, and not from more load. */
-    private boolean hasSlowedDown(long nowMillis) {
-        return nowMillis < slowdownEndMillis && SLOWDOWN_RATIO * offeredPerMilli < peakPerMilli;
-    }
-
-    private void updatePeak(long nowMillis) {
-        boolean isNearPeak = answeredPerMilli >= SLOWDOWN_RATIO * peakPerMilli;
+    /**
+     * A saturated shard gets a grace period for one outage, and while its window grows. Both end one deadline after it became
+     * saturated, so a shard that alternates between stalls and a low rate cannot renew them.
+     *
+     * @return whether the last period was part of that outage, and so says nothing about the shard's rate
+     */
+    private boolean updateGracePeriods(long nowMillis, long durationMillis) {
         if (!isSaturated) {
-            slowdownEndMillis = NO_SLOWDOWN;
-        } else if (!isNearPeak && slowdownEndMillis == NO_SLOWDOWN) {
-            slowdownEndMillis = peakEndMillis;
+            maxInFlightCount = inFlightCount;
+            outageMillis = 0;
+            hasOutageEnded = false;
+            return false;
         }
-        if (isNearPeak || nowMillis >= peakEndMillis) {
-            peakPerMilli = isNearPeak ? Math.max(peakPerMilli, answeredPerMilli) : answeredPerMilli;
-            peakEndMillis = nowMillis + options.deadlineMillis();
+        long lastEndMillis = nowMillis - saturatedMillis + options.deadlineMillis();
+        if (inFlightCount > WINDOW_GROWTH_FACTOR * maxInFlightCount) {
+            maxInFlightCount = inFlightCount;
+            windowGraceEndMillis = Math.min(lastEndMillis, nowMillis + options.getWindowGraceMillis());
         }
-    }
-
-    /** After an outage, the shard gets one deadline to warm up and to drain what the outage has left. */
-    private void startGracePeriod(long nowMillis) {
-        graceEndMillis = nowMillis + options.deadlineMillis();
+        if (periodAnsweredCount > 0 || hasOutageEnded || nowMillis < faultEndMillis) {
+            hasOutageEnded = outageMillis > 0;
+            return false;
+        }
+        outageMillis += durationMillis;
+        hasOutageEnded = outageMillis > options.getMaxOutageMillis();
+        outageGraceEndMillis =
+                hasOutageEnded ? nowMillis : Math.min(lastEndMillis, nowMillis + WARM_UP_FACTOR * outageMillis);
+        return !hasOutageEnded;
     }
 }

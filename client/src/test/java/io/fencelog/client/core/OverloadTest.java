@@ -42,6 +42,7 @@ class OverloadTest {
     private int roundTripMillis;
     private int unusedCapacity;
     private int refusedCount;
+    private int expiredCount;
 
     private record Arrival(SentCall call, long dueMillis) {}
 
@@ -130,22 +131,80 @@ class OverloadTest {
         assertThat(waitsMillis.get(waitsMillis.size() - 1)).isLessThan(600);
     }
 
-    @Test
-    void lastingFallOfTheCapacityIsRefusedAfterOneDeadline() {
-        runLoad(2, () -> CAPACITY * 2 / 3);
-        capacity = CAPACITY / 3;
-        runLoad(9, () -> CAPACITY * 2 / 3);
+    /** A shard with stalls commits nothing for 1.25 of every 2 s. */
+    @ParameterizedTest
+    @CsvSource({"true, 30, false", "false, 30, false", "true, 10, false", "true, 80, true", "false, 80, true"})
+    void slowShardGetsOnlyWhatItCommitsAndIsNormalOneSecondAfterTheFault(
+            boolean usesKeys, int slowPercent, boolean hasStalls) {
+        this.usesKeys = usesKeys;
+        int rate = CAPACITY * 2 / 3;
+        runLoad(2, () -> rate);
+        waitsMillis.clear();
+        long startMillis = cluster.getMonotonicMillis();
+
+        runLoad(30, () -> {
+            boolean isStalled = hasStalls && (cluster.getMonotonicMillis() - startMillis) % 2000 < 1250;
+            capacity = isStalled ? 0 : CAPACITY * slowPercent / 100;
+            return rate;
+        });
+        long lateCount = expiredCount
+                + waitsMillis.stream().filter(wait -> wait > TIMEOUT_MILLIS).count();
+        assertThat(lateCount).isLessThan((hasStalls ? 4L : 3L) * TICKS_PER_SECOND * rate);
+
+        capacity = CAPACITY;
+        runLoad(1, () -> rate);
+        assertNormalService(rate);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 950", "false, 950", "true, 300"})
+    void repeatedFailoversCauseNoRefusal(boolean usesKeys, int stallMillis) {
+        this.usesKeys = usesKeys;
+
+        runLoad(40, () -> {
+            capacity = cluster.getMonotonicMillis() % 5000 < stallMillis ? 0 : CAPACITY;
+            return CAPACITY * 4 / 5;
+        });
+
         assertThat(refusedCount).isZero();
-        runLoad(3, () -> CAPACITY * 2 / 3);
-        assertThat(refusedCount).isPositive();
+        assertThat(waitsMillis).anyMatch(wait -> wait >= stallMillis);
     }
 
     @Test
-    void overloadAfterAnOutageIsRefusedAfterOneDeadline() {
+    void outageIsRefusedAfterHalfADeadline() {
+        runLoad(2, () -> CAPACITY / 2);
+        capacity = 0;
+        runLoad(5, () -> CAPACITY / 2);
+        assertThat(refusedCount).isZero();
+
+        runLoad(1, () -> CAPACITY / 2);
+        refusedCount = 0;
+        runLoad(3, () -> CAPACITY / 2);
+        assertThat(refusedCount).isEqualTo(3 * TICKS_PER_SECOND * CAPACITY / 2);
+
+        runLoad(10, () -> CAPACITY / 2);
+        arrivals.clear();
+        capacity = CAPACITY;
+        runLoad(3, () -> CAPACITY / 2);
+        assertNormalService(CAPACITY / 2);
+    }
+
+    @Test
+    void smallCallerIsNotRefusedDuringALongOutage() {
+        capacity = 0;
+
+        runLoad(30, () -> cluster.getMonotonicMillis() % 200 < ClientCore.TICK_MILLIS ? 1 : 0);
+
+        assertThat(refusedCount).isZero();
+        assertThat(expiredCount).isPositive();
+    }
+
+    @Test
+    void overloadAfterAnOutageIsRefusedAfterTwiceItsDuration() {
         capacity = 0;
         runLoad(2, () -> 2 * CAPACITY);
         capacity = CAPACITY;
-        runLoad(9, () -> 2 * CAPACITY);
+        runLoad(3, () -> 2 * CAPACITY);
         assertThat(refusedCount).isZero();
 
         runLoad(2, () -> 2 * CAPACITY);
@@ -165,6 +224,14 @@ class OverloadTest {
         runLoad(15, () -> CAPACITY);
 
         assertThat(refusedCount).isZero();
+    }
+
+    private void assertNormalService(int rate) {
+        refusedCount = 0;
+        waitsMillis.clear();
+        runLoad(1, () -> rate);
+        assertThat(refusedCount).isZero();
+        assertThat(waitsMillis).isNotEmpty().allMatch(wait -> wait < 100);
     }
 
     /** Grants a window that holds the records of about {@code tickCount} ticks. */
@@ -228,6 +295,8 @@ class OverloadTest {
         backlog.removeAppend();
         if (isCommitted) {
             waitsMillis.add(cluster.getMonotonicMillis() - startMillis);
+        } else {
+            expiredCount++;
         }
     }
 }
