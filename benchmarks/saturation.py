@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """Runs one load of random keys or sessions on a new local cluster, and prints where its time and its allocations go.
 
-Prints each second's waits, the stages of a transfer, the processor time of each kind of thread, and the collections.
+Prints each second's waits, the stages of a transfer, the processor time of each kind of thread, the disks' writes
+(lowest/median/highest second), and the garbage collections.
 With `--profile`, async-profiler samples the last seconds of the load, which slows them.
 
 Example: benchmarks/saturation.py --steps 300000:10 500000:10 --cluster='--nodes 10' --profile cpu alloc
@@ -12,6 +13,7 @@ import collections
 import json
 import os
 import re
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -68,22 +70,29 @@ def read_thread_seconds(process_ids: list[int]) -> Totals:
     return seconds
 
 
+def read_written_bytes() -> int:
+    """Returns what all block devices have written."""
+    return sum(512 * int(file.read_text().split()[6]) for file in Path("/sys/block").glob("*/stat"))
+
+
 def format_cores(start: Totals, end: Totals, seconds: float) -> str:
     cores = [(kind, total / seconds) for kind, total in (end - start).most_common()]
     return " ".join(f"{kind}={value:.2f}" for kind, value in cores if value >= 0.1)
 
 
+def format_range(values: list[float]) -> str:
+    return f"{min(values):.0f}/{statistics.median(values):.0f}/{max(values):.0f}"
+
+
 def format_collections(directory: Path, start_millis: float, end_millis: float) -> str:
-    durations = collections.defaultdict(list)
-    for log in directory.glob("gc-*.log"):
-        for millis, phase, duration in re.findall(r"\[(\d+)ms\] GC\(\d+\) (\w+ \w+).* ([\d.]+)ms", log.read_text()):
-            if start_millis <= int(millis) <= end_millis:
-                durations[phase].append(float(duration))
-    return "; ".join(
-        f"{phase} {len(values)}x{sum(values) / len(values):.0f}/{max(values):.0f}"
-        for phase, values in durations.items()
-        if max(values) >= 2
-    )
+    pauses = [
+        (phase, float(duration))
+        for log in directory.glob("gc-*.log")
+        for millis, phase, duration in re.findall(r"\[(\d+)ms\] GC\(\d+\) (Pause .*) ([\d.]+)ms", log.read_text())
+        if start_millis <= int(millis) <= end_millis
+    ]
+    cycle_count = sum(phase.startswith("Pause Init Mark") for phase, _ in pauses)
+    return f"cycles={cycle_count} maxPauseMs={max((duration for _, duration in pauses), default=0):.1f}"
 
 
 def record_profile(event: str, process_ids: list[int], directory: Path, output_directory: Path) -> None:
@@ -107,12 +116,17 @@ def observe_load(arguments: argparse.Namespace, bench_id: int, directory: Path, 
     for step in arguments.steps:
         start_seconds = time.time()
         starts = [read_thread_seconds(ids) for ids in (node_ids, [bench_id])]
-        time.sleep(int(step.split(":")[1]) - 0.2)
+        written_bytes = [read_written_bytes()]
+        for second in range(int(step.split(":")[1])):
+            time.sleep(max(0.0, start_seconds + second + 0.9 - time.time()))
+            written_bytes.append(read_written_bytes())
         ends = [read_thread_seconds(ids) for ids in (node_ids, [bench_id])]
         end_seconds = time.time()
         nodes, bench = (format_cores(start, end, end_seconds - start_seconds) for start, end in zip(starts, ends))
         collection_text = format_collections(directory, 1000 * start_seconds, 1000 * end_seconds)
-        lines.append(f"{step} cores of nodes: {nodes}; of bench: {bench}; GC mean/max ms: {collection_text}")
+        disk_rates = [(end - start) / 1e6 for start, end in zip(written_bytes, written_bytes[1:])]
+        lines.append(f"{step} cores of nodes: {nodes}; of bench: {bench}")
+        lines.append(f"  disk MB/s: {format_range(disk_rates)}; GC: {collection_text}")
     for event in arguments.profile:
         record_profile(event, [bench_id, *node_ids], directory, arguments.output)
 
@@ -140,8 +154,8 @@ def run_bench(arguments: argparse.Namespace, system: targets.System, directory: 
 def print_result(result: Json, arguments: argparse.Namespace) -> None:
     names = "achievedRate p50Ms p99Ms p999Ms maxMs refused violations elections maxNodeIterationMs maxClientIterationMs"
     print(*(f"{name}={result[name]:.4g}" for name in names.split()))
-    samples = [sample for sample in result["timeline"] if sample["second"] >= arguments.warmup]
-    print("k/s,p50,p99:", *(f"{s['committed'] // 1000},{s['p50Ms']:.0f},{s['p99Ms']:.0f}" for s in samples))
+    for name, divisor in [("committed", 1000), ("p50Ms", 1), ("p99Ms", 1)]:
+        print(f"{name}:", *(f"{sample[name] / divisor:.0f}" for sample in result["timeline"][arguments.warmup:]))
     command = [sys.executable, targets.ROOT / "benchmarks/time-breakdown.py"]
     breakdown = subprocess.run(command, input=json.dumps(result), text=True, capture_output=True, check=True)
     print(*breakdown.stdout.splitlines()[1:], sep="\n")

@@ -110,7 +110,8 @@ final class AppendBudget {
     private @Nullable String findBacklogRefusal(int shard) {
         ShardBacklog backlog = getBacklog(shard);
         return backlog.isFull()
-                ? "shard=" + shard + " has stalled or commits appends more slowly than this process sends them, and has pendingCount="
+                ? "shard=" + shard
+                        + " has stalled or commits appends more slowly than this process sends them, and has pendingCount="
                         + backlog.getPendingCount()
                 : null;
     }

@@ -35,8 +35,7 @@ class TransferEngineTest {
                         .mapToObj(id -> "payment-%d,%d,%d,%d".formatted(id, id % PAYER_COUNT, FIRST_PAYEE + id, id))
                         .toList());
         try (EmbeddedCluster cluster = startLedger(3, 3);
-                FencelogTransport transport =
-                        cluster.connectTransport()) {
+                FencelogTransport transport = cluster.connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             for (int payer = 0; payer < PAYER_COUNT; payer++) {
                 ledger.deposit("funding", payer, 1_000_000).join();
@@ -72,8 +71,7 @@ class TransferEngineTest {
     void continuesToTheLineThatReleasesAHeldCredit(@TempDir Path directory) throws Exception {
         Path file = Files.write(directory.resolve("payments.csv"), List.of("held,5,2,100", "release,2,5,100"));
         try (EmbeddedCluster cluster = startLedger(1, 2);
-                FencelogTransport transport =
-                        cluster.connectTransport()) {
+                FencelogTransport transport = cluster.connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             ledger.deposit("funding", 5, 100).join();
             ledger.deposit("funding", 2, Long.MAX_VALUE).join();
@@ -95,8 +93,7 @@ class TransferEngineTest {
                         .mapToObj(id -> "payment-" + id + (id % 2 == 0 ? ",5,2,100" : ",2,5,100"))
                         .toList());
         try (EmbeddedCluster cluster = startLedger(3, 2);
-                FencelogTransport transport =
-                        cluster.connectTransport()) {
+                FencelogTransport transport = cluster.connectTransport()) {
             new KeyedLedgerClient(transport).deposit("funding", 5, 100).join();
             try (JavaProcess engine =
                     new JavaProcess(directory, TransferEngine.class.getName(), cluster.getServers(), file.toString())) {
@@ -108,6 +105,10 @@ class TransferEngineTest {
     }
 
     private static EmbeddedCluster startLedger(int nodeCount, int shardCount) throws IOException {
-        return EmbeddedCluster.builder().nodes(nodeCount).shards(shardCount).stateMachine("ledger").start();
+        return EmbeddedCluster.builder()
+                .nodes(nodeCount)
+                .shards(shardCount)
+                .stateMachine("ledger")
+                .start();
     }
 }

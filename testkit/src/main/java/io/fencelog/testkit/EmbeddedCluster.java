@@ -1,7 +1,5 @@
 package io.fencelog.testkit;
 
-import io.fencelog.client.FencelogClient;
-import io.fencelog.client.FencelogTransport;
 import io.fencelog.api.StateMachine;
 import io.fencelog.client.ClientBuilder;
 import io.fencelog.client.FencelogClient;

@@ -39,8 +39,8 @@ final class AttemptTable {
         this.nodeId = nodeId;
     }
 
-    boolean isAwaitingReply() {
-        return awaitedCount > 0;
+    int getAwaitedCount() {
+        return awaitedCount;
     }
 
     /** Returns the call ID of {@code attempt}. */
@@ -166,6 +166,8 @@ final class AttemptTable {
 
     private void countAttempt(Attempt attempt, int sign) {
         awaitedCount += sign;
-        attempt.link.getWindow(attempt.queue.callClass).usedBytes += (long) sign * attempt.costBytes;
+        attempt.link
+                .getWindow(attempt.queue.callClass)
+                .addUsedBytes(attempt.queue.route.shard, (long) sign * attempt.costBytes);
     }
 }

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * unanswered appends, so none waits at a low rate, and batches grow with the load. See journal/keyed-batches.md.
  */
 final class KeyedBatcher extends Task {
-    /** The longest wait for further appends, and the most by which sharing a call postpones an append's deadline. */
+    /** The longest wait for further appends, unless the leader's {@link SendPacer} would hold the call longer. */
     static final int MAX_DELAY_MILLIS = 4;
+
+    /** The most by which sharing a call postpones an append's deadline. */
+    private static final int MAX_AGE_DIFFERENCE_MILLIS = SendPacer.MAX_INTERVAL_MILLIS;
 
     private static final int CALLS_IN_FLIGHT = 4;
 
@@ -17,7 +20,7 @@ final class KeyedBatcher extends Task {
     private static final int MIN_STARTED_COUNT = 16;
 
     final ClientContext context;
-    final int shard;
+    final Route route;
     private @Nullable KeyedCall openCall;
     private long firstStartMillis;
     private long lastStartMillis;
@@ -25,15 +28,16 @@ final class KeyedBatcher extends Task {
     /** The appends in calls that have started and not ended. */
     private int startedCount;
 
-    KeyedBatcher(ClientContext context, int shard) {
+    KeyedBatcher(ClientContext context, Route route) {
         super(context.scheduler());
         this.context = context;
-        this.shard = shard;
+        this.route = route;
     }
 
     void addAppend(KeyedAppendGroup.Member member, long startMillis) {
         if (openCall != null
-                && (!openCall.hasRoomFor(member) || Math.abs(startMillis - firstStartMillis) > MAX_DELAY_MILLIS)) {
+                && (!openCall.hasRoomFor(member)
+                        || Math.abs(startMillis - firstStartMillis) > MAX_AGE_DIFFERENCE_MILLIS)) {
             startOpenCall();
         }
         if (openCall == null) {
@@ -68,11 +72,18 @@ final class KeyedBatcher extends Task {
 
     @Override
     void advance(long nowMillis) {
-        if (openCall != null
-                && (startedCount < MIN_STARTED_COUNT
-                        || openCall.getAppendCount() * CALLS_IN_FLIGHT > startedCount
-                        || awaitTime(firstStartMillis + MAX_DELAY_MILLIS, nowMillis))) {
+        if (openCall != null && awaitTime(computeDueMillis(openCall), nowMillis)) {
             startOpenCall();
         }
+    }
+
+    private long computeDueMillis(KeyedCall call) {
+        NodeLink leader = context.router().findPreferredLink(route, false);
+        if (leader != null && leader.pacer.isPacing()) {
+            return Math.min(leader.pacer.getNextSendMillis(), firstStartMillis + SendPacer.MAX_INTERVAL_MILLIS);
+        }
+        boolean isLargeEnough =
+                startedCount < MIN_STARTED_COUNT || call.getAppendCount() * CALLS_IN_FLIGHT > startedCount;
+        return isLargeEnough ? Long.MIN_VALUE : firstStartMillis + MAX_DELAY_MILLIS;
     }
 }

@@ -43,7 +43,7 @@ final class KeyedCall implements Consumer<Reply> {
 
     void start(long startMillis) {
         if (!members.isEmpty()) {
-            call = batcher.context.startCall(batcher.shard, createRequest(), startMillis, this);
+            call = batcher.context.startCall(batcher.route.shard, createRequest(), startMillis, this);
             batcher.addStartedCount(members.size());
         }
     }

@@ -27,6 +27,8 @@ final class NodeLink {
 
     private static final long NO_PARTIAL_FRAME = -1;
 
+    final SendPacer pacer;
+
     private final int nodeId;
     private final ClientNetwork network;
     private final AttemptTable attempts;
@@ -49,10 +51,11 @@ final class NodeLink {
     private boolean hasSlowFrame;
     private boolean bypassed;
 
-    NodeLink(int nodeId, ClientNetwork network, AttemptTable attempts) {
+    NodeLink(int nodeId, ClientNetwork network, Scheduler scheduler, AttemptTable attempts) {
         this.nodeId = nodeId;
         this.network = network;
         this.attempts = attempts;
+        pacer = new SendPacer(nodeId, network, scheduler, attempts, silence);
         resetWindows(Integer.MAX_VALUE);
     }
 
@@ -116,7 +119,7 @@ final class NodeLink {
     }
 
     void send(Request request, Attempt attempt) {
-        network.send(nodeId, new Message.Call(attempts.addAttempt(attempt), attempt.queue.route.shard, request));
+        pacer.addCall(new Message.Call(attempts.addAttempt(attempt), attempt.queue.route.shard, request));
     }
 
     void onConnected(long nowMillis) {
@@ -134,6 +137,7 @@ final class NodeLink {
         stateDeadlineMillis = nowMillis + reconnectDelayMillis;
         reconnectDelayMillis = Math.min(2 * reconnectDelayMillis, MAX_RECONNECT_DELAY_MILLIS);
         clearPartialFrame();
+        pacer.discardHeldCalls();
         attempts.onDisconnected();
         resetWindows(SendWindow.RECONNECT_BYTES);
     }
@@ -227,7 +231,7 @@ final class NodeLink {
 
     private void detectSilence(long nowMillis, long elapsedMillis) {
         boolean wasSilent = silence.isSilent();
-        if (!attempts.isAwaitingReply() && !wasSilent && !bypassed) {
+        if (attempts.getAwaitedCount() == 0 && !wasSilent && !bypassed) {
             return;
         }
         if (silence.addQuietTime(elapsedMillis, nowMillis)) {
@@ -240,7 +244,9 @@ final class NodeLink {
         }
     }
 
+    /** Its echo must follow the replies that the node had queued for all earlier attempts. */
     private void sendPing() {
+        pacer.sendHeldCalls();
         network.send(nodeId, new Message.Ping());
         attempts.onPingSent();
     }

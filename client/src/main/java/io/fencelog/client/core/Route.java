@@ -48,7 +48,7 @@ final class Route {
 
     KeyedBatcher getKeyedBatcher(ClientContext context) {
         if (keyedBatcher == null) {
-            keyedBatcher = new KeyedBatcher(context, shard);
+            keyedBatcher = new KeyedBatcher(context, this);
         }
         return keyedBatcher;
     }

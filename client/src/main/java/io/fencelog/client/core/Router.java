@@ -142,7 +142,8 @@ final class Router {
     }
 
     /** Returns the link to the leader if it is known, usable, and preferred by the routing option or by the caller. */
-    private @Nullable NodeLink findPreferredLink(Route route, boolean prefersLeader) {
+    @Nullable
+    NodeLink findPreferredLink(Route route, boolean prefersLeader) {
         NodeLink leader = prefersLeader || options.routing() == Routing.LEADER ? links.get(route.leaderId) : null;
         return leader != null && leader.isUsable() ? leader : null;
     }
@@ -327,7 +328,7 @@ final class Router {
     private NodeLink getLink(int nodeId) {
         NodeLink link = links.get(nodeId);
         if (link == null) {
-            link = new NodeLink(nodeId, network, new AttemptTable(scheduler, options, nodeId));
+            link = new NodeLink(nodeId, network, scheduler, new AttemptTable(scheduler, options, nodeId));
             links.put(nodeId, link);
         }
         return link;

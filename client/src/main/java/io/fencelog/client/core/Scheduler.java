@@ -22,6 +22,10 @@ final class Scheduler {
     private final ArrayDeque<Delivery> verdictDeliveries = new ArrayDeque<>();
 
     private final ArrayDeque<Task> readyTasks = new ArrayDeque<>();
+
+    /** They send last, so that every call of a flush shares their packets. */
+    private final ArrayDeque<SendPacer> duePacers = new ArrayDeque<>();
+
     /** By due time. No list is empty. */
     private final TreeMap<Long, TaskList<Task>> timers = new TreeMap<>();
 
@@ -61,6 +65,10 @@ final class Scheduler {
 
     void addReadyTask(Task task) {
         readyTasks.add(task);
+    }
+
+    void addDuePacer(SendPacer pacer) {
+        duePacers.add(pacer);
     }
 
     void addSendQueue(SendQueue queue) {
@@ -123,7 +131,9 @@ final class Scheduler {
             step.overrunNanos = Math.max(0, Math.min(nowNanos - endNanos, step.maxOverrunNanos));
             unfinished |= nowNanos >= endNanos;
         }
-
+        while (!duePacers.isEmpty()) {
+            duePacers.remove().sendHeldCalls();
+        }
         return unfinished || !readyTasks.isEmpty() || !deliveries.isEmpty();
     }
 

@@ -86,7 +86,7 @@ final class SendQueue {
         // More Resolves would only take the node's time from the appends.
         boolean isClientBehind = callClass == CallClass.FENCE && scheduler.hasUndeliveredVerdicts();
         return liveAttemptCount == 0
-                || (!isClientBehind && link.getWindow(callClass).isOpen(windowDivisor));
+                || (!isClientBehind && link.getWindow(callClass).isOpen(route.shard, windowDivisor));
     }
 
     /** A retry precedes newer calls, except among probes, where it would keep them from being tried. */

@@ -1,6 +1,7 @@
 package io.fencelog.client.core;
 
 import io.fencelog.protocol.CallClass;
+import org.agrona.collections.Long2LongCounterMap;
 
 /** The cost of the unanswered calls of one class on one connection, and the limit that the node has granted. */
 final class SendWindow {
@@ -12,7 +13,10 @@ final class SendWindow {
     private static final int BATCHES_PER_WINDOW = 8;
 
     int grantedBytes = CallClass.INITIAL_WINDOW_BYTES;
-    long usedBytes;
+    private long usedBytes;
+
+    /** Has only the shards that use some. */
+    private final Long2LongCounterMap usedBytesByShard = new Long2LongCounterMap(0);
 
     /** A second limit, which grows by the cost of each successful call. */
     long slowStartBytes;
@@ -21,9 +25,17 @@ final class SendWindow {
         this.slowStartBytes = slowStartBytes;
     }
 
-    /** Returns whether less than 1/{@code divisor} is in use. The next call may exceed that, so a large one cannot starve. */
-    boolean isOpen(int divisor) {
-        return usedBytes * divisor < getLimitBytes();
+    void addUsedBytes(int shard, long byteCount) {
+        usedBytes += byteCount;
+        usedBytesByShard.addAndGet(shard, byteCount);
+    }
+
+    /**
+     * Returns whether less than 1/{@code divisor} is in use, or {@code shard} has less than an equal share of that, which the calls of
+     * a stalled shard must not take. The next call may exceed either, so a large one cannot starve.
+     */
+    boolean isOpen(int shard, int divisor) {
+        return Math.min(usedBytes, usedBytesByShard.get(shard) * usedBytesByShard.size()) * divisor < getLimitBytes();
     }
 
     /** Returns a size at which the batches that each shard may send beyond this window do not multiply it. */

@@ -40,6 +40,10 @@ final class SilenceDetector {
         roundTripMillis += (Math.min(sampleMillis, MAX_ROUND_TRIP_MILLIS) - roundTripMillis) / AVERAGED_SAMPLE_COUNT;
     }
 
+    double getRoundTripMillis() {
+        return roundTripMillis;
+    }
+
     /** Returns whether the calls that this node would forward are better sent to another. */
     boolean isSuspected() {
         return quietMillis >= MIN_SUSPICION_MILLIS + 2 * roundTripMillis;

@@ -98,7 +98,7 @@ final class CallQueue {
         classScheduler.onCallFinished(call);
         scheduler.lookups.countCall(call, -1);
         if (!(reply instanceof Reply.Failure)) {
-            classScheduler.budget.recordAnswer(call.costBytes, scheduler.clockMillis.getAsLong() - call.startMillis);
+            classScheduler.onCallSucceeded(call, scheduler.clockMillis.getAsLong() - call.startMillis);
             if (classScheduler.callClass == CallClass.APPEND) {
                 scheduler.recordAppend(call);
             }

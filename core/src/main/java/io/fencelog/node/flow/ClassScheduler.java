@@ -35,6 +35,7 @@ final class ClassScheduler {
 
     private final long[] startedBytesBySlot;
     private final int[] callCountsBySlot;
+    private final AnswerShares answerShares;
 
     /** The cost of the calls that started within the budget. The others do not count, or they could starve large calls. */
     private long usedBudgetBytes;
@@ -64,6 +65,7 @@ final class ClassScheduler {
         minCallHeapBytes = 1 + (maxHeapBytes - 1) / scheduler.limits.maxWaitingCalls();
         startedBytesBySlot = new long[scheduler.shardCount + 1];
         callCountsBySlot = new int[scheduler.shardCount + 1];
+        answerShares = new AnswerShares(scheduler.shardCount + 1);
     }
 
     /** Returns whether any call left its queue. */
@@ -143,13 +145,23 @@ final class ClassScheduler {
                 || (heapBytes < 2 * maxHeapBytes && callCountsBySlot[slot] == 0);
     }
 
-    /** Beyond the budget, each sender and each shard has an equal share of it, which no other can take. */
+    /**
+     * Beyond the budget, each sender and each shard has an equal share of it, which no other can take. A shard's share grows to its share
+     * of the answers, so that it keeps its throughput while the calls of a stalled shard fill the budget. See journal/stalled-shards.md.
+     */
     boolean hasBudgetFor(QueuedCall call) {
         long limitBytes = budget.getLimitBytes();
         return usedBudgetBytes < limitBytes
                 || (call.queue.startedBytes + call.costBytes) * (senderCount + 1) <= limitBytes
                 || (call.costBytes <= MAX_SLOT_CALL_BYTES
-                        && startedBytesBySlot[call.slot] * startedBytesBySlot.length < limitBytes);
+                        && startedBytesBySlot[call.slot]
+                                < limitBytes
+                                        * Math.max(1.0 / startedBytesBySlot.length, answerShares.getShare(call.slot)));
+    }
+
+    void onCallSucceeded(QueuedCall call, long durationMillis) {
+        budget.recordAnswer(call.costBytes, durationMillis);
+        answerShares.recordAnswer(call.slot, call.costBytes, Math.max(Budget.BASE_BYTES, budget.getLimitBytes()));
     }
 
     void onCallQueued(QueuedCall call) {

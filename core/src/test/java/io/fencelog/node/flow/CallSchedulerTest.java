@@ -84,6 +84,26 @@ class CallSchedulerTest {
     }
 
     @Test
+    void shardThatAnswersGetsMostOfABudgetBesideAStalledShard() {
+        greedy.addCalls(0, BATCH, 100);
+        startAllCalls();
+        greedy.callbacks.clear();
+        greedy.addCalls(1, BATCH, 400);
+
+        for (int round = 0; round < 12; round++) {
+            startAllCalls();
+            greedy.answerCalls(new Reply.Done());
+            nowNanos += 60_000_000;
+        }
+        startAllCalls();
+
+        assertThat((long) greedy.callbacks.size() * CallClass.getCost(BATCH))
+                .isBetween(
+                        Budget.BASE_BYTES * 3L / 4,
+                        2 * scheduler.getStatus().get(1).budgetBytes() - Budget.BASE_BYTES);
+    }
+
+    @Test
     void sendersTakeTurnsAtAFullBudget() {
         greedy.addCalls(0, LARGE_APPEND, 10);
         startAllCalls();

@@ -324,7 +324,10 @@ public final class MessageChannel {
             if (!(cause instanceof IOException || cause instanceof DecoderException)) {
                 listener.onInternalError(cause);
             }
-            close(isAbandonedDial(cause) ? CLOSED_BEFORE_HELLO : findRootCause(cause).toString());
+            close(
+                    isAbandonedDial(cause)
+                            ? CLOSED_BEFORE_HELLO
+                            : findRootCause(cause).toString());
         }
 
         /** Returns whether {@code cause} says only that the dialer closed or reset its socket before its Hello. */

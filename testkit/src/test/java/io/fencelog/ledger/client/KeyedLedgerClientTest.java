@@ -18,8 +18,7 @@ class KeyedLedgerClientTest {
                         .shards(2)
                         .stateMachine("ledger")
                         .start();
-                FencelogTransport transport =
-                        cluster.connectTransport()) {
+                FencelogTransport transport = cluster.connectTransport()) {
             KeyedLedgerClient ledger = new KeyedLedgerClient(transport);
             LedgerOutcome refused = ledger.transfer("early", 5, 2, 40).join();
             ledger.deposit("funding", 5, 100).join();
