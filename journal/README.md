@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A keyed append names its sender](keyed-sender.md)
 - [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
+- [A stronger compression of entries](record-differences.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
 - [Delayed changes without a request ID](delayed-changes.md)
@@ -124,6 +125,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Client batching and the in-flight window](client-batching.md)
 - [The client's backlog](client-backlog.md)
 - [The client refuses an overload](client-overload.md)
+- [Stalled shards: their backlog, and their neighbors](stalled-shards.md)
+- [Fewer packets from a client](client-packets.md)
 - [The I/O threads of a transport, and batches of keyed calls](client-threads.md)
 - [Threads for the client's callbacks](client-callbacks.md)
 - [Client failover](client-failover.md)

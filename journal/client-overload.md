@@ -40,6 +40,8 @@ So the next step is a window that holds less than half a second of the node's ra
 
 ## A slowdown is no overload
 
+[A later entry](stalled-shards.md) replaced the exemption of this section, and shortened that of an outage.
+
 A round trip that rises to 1.8 s lowers a shard's rate until the node's window has grown. In one full-size run of `chaos paused-leader` on 11 processors, the client therefore refused
 four bursts of 17,500 transfers. Across regions it refused a load below the capacity.
 

@@ -1,0 +1,14 @@
+# Fewer packets from a client
+
+**Problem.** At 1,000,000 transfers/s on 54 nodes, the generators' virtual network saturated at about 115,000 TCP segments per second and machine, with 216 connections each.
+A connection carries few shards, each shard's [batch](keyed-batches.md) left at its own time, and each read left alone.
+
+| Option | Verdict |
+| --- | --- |
+| A longer wait for each shard's batch | Not built: it does nothing for reads, or for two shards of one node |
+| All connections of a thread send on one grid of times | Not built: a quiet connection would wait and save nothing, and a near node would wait as long as a distant one |
+| Delay the socket's flush | Not built: the simulator would not run it, and a batch would wait twice |
+| **A least interval between the sends of a connection, at whose end the shards' batches close too** (`SendPacer`) | Chosen |
+
+The interval is an eighth of the node's mean call time, up to 8 ms, so the mean wait is at most a sixteenth of a call. It applies from 4 ms on, and while over 16 calls are unanswered, so a near or quiet node is not affected.
+A connection then sends at most 125 times a second at a call time of 64 ms. Replies are not paced, and leave when their shard has confirmed them.
