@@ -4,6 +4,7 @@ import io.fencelog.api.ErrorCode;
 import io.fencelog.api.FencelogException;
 import io.fencelog.client.core.Backlogs;
 import io.fencelog.client.core.ShardBacklog;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
@@ -45,12 +46,13 @@ final class AppendBudget {
             throw new IllegalArgumentException(
                     "a batch that takes " + chargeBytes + " bytes exceeds maxBufferedBytes=" + maxBytes + "; split it");
         }
-        String reason = findMemoryRefusal(chargeBytes);
-        for (int index = 0; reason == null && index < shards.length; index++) {
-            reason = findBacklogRefusal(shards[index]);
+        RefusalException refusal = findMemoryRefusal(chargeBytes);
+        for (int index = 0; refusal == null && index < shards.length; index++) {
+            refusal = findBacklogRefusal(shards[index]);
         }
-        if (reason != null) {
-            throw createRefusal(reason, shards);
+        if (refusal != null) {
+            countRefusals(shards);
+            throw refusal;
         }
     }
 
@@ -60,10 +62,11 @@ final class AppendBudget {
             throw new IllegalArgumentException("a record that takes " + chargeBytes + " bytes exceeds maxBufferedBytes="
                     + maxBytes + "; raise that limit");
         }
-        String reason = findMemoryRefusal(chargeBytes);
-        reason = reason == null ? findBacklogRefusal(shard) : reason;
-        if (reason != null) {
-            throw createRefusal(reason, shard);
+        RefusalException refusal = findMemoryRefusal(chargeBytes);
+        refusal = refusal == null ? findBacklogRefusal(shard) : refusal;
+        if (refusal != null) {
+            countRefusals(shard);
+            throw refusal;
         }
     }
 
@@ -99,37 +102,48 @@ final class AppendBudget {
         usedBytes.addAndGet(-chargeBytes);
     }
 
-    private @Nullable String findMemoryRefusal(long chargeBytes) {
+    private @Nullable RefusalException findMemoryRefusal(long chargeBytes) {
         long used = usedBytes.get();
         return chargeBytes <= maxBytes - used
                 ? null
-                : "a request that takes " + chargeBytes + " bytes and " + used
-                        + " bytes of unsettled appends exceed maxBufferedBytes=" + maxBytes;
+                : new RefusalException(
+                        "a request that takes %s bytes and %s bytes of unsettled appends exceed maxBufferedBytes=%s",
+                        chargeBytes, used, maxBytes);
     }
 
-    private @Nullable String findBacklogRefusal(int shard) {
+    private @Nullable RefusalException findBacklogRefusal(int shard) {
         ShardBacklog backlog = getBacklog(shard);
         return backlog.isFull()
-                ? "shard=" + shard
-                        + " has stalled or commits appends more slowly than this process sends them, and has pendingCount="
-                        + backlog.getPendingCount()
+                ? new RefusalException(
+                        "shard=%s has stalled or commits appends more slowly than this process sends them, and has pendingCount=%s",
+                        shard, backlog.getPendingCount())
                 : null;
     }
 
-    private FencelogException createRefusal(String reason, int... shards) {
+    private void countRefusals(int... shards) {
         refusedCount.add(shards.length);
         for (int shard : shards) {
             getBacklog(shard).addRefusal();
         }
-        return new RefusalException(reason + "; no request ID was used");
     }
 
-    /** Has no stack trace, which would make a refusal cost more than an append while the application is overloaded. */
+    /** Has no stack trace, and formats its message on demand. Either would make a refusal cost more than an append during an overload. */
     private static final class RefusalException extends FencelogException {
         private static final long serialVersionUID = 1;
 
-        RefusalException(String message) {
-            super(ErrorCode.OVERLOADED, message);
+        private final String format;
+        private final long[] values;
+
+        RefusalException(String format, long... values) {
+            super(ErrorCode.OVERLOADED, "");
+            this.format = format;
+            this.values = values;
+        }
+
+        @Override
+        public String getMessage() {
+            return super.getMessage()
+                    + format.formatted(Arrays.stream(values).boxed().toArray()) + "; no request ID was used";
         }
 
         @Override

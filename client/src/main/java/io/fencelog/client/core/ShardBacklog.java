@@ -137,15 +137,16 @@ public final class ShardBacklog {
     /**
      * Sets a limit if the shard falls further behind, and would take too long for its unsent appends.
      *
-     * @param isOtherOverloaded if so, a lasting backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
+     * @param isOtherOverloaded if so, a lasting or recurring backlog suffices. Otherwise each shard in turn would delay its appends past their timeout
      */
     void detectOverload(long nowMillis, boolean isOtherOverloaded) {
-        boolean isLasting = isOtherOverloaded && saturatedMillis >= options.getOverloadWaitMillis();
+        boolean isLasting =
+                isOtherOverloaded && (saturatedMillis >= options.getOverloadWaitMillis() || nowMillis < faultEndMillis);
         long maxWaitMillis = isLasting ? options.getBacklogPeriodMillis() : options.getOverloadWaitMillis();
         if (!isOverloaded()
                 && isSaturated
                 && nowMillis >= Math.max(outageGraceEndMillis, refusalGraceEndMillis)
-                && (isLasting || nowMillis >= windowGraceEndMillis)
+                && (isOtherOverloaded || nowMillis >= windowGraceEndMillis)
                 && offeredPerMilli > answeredPerMilli
                 && periodStartCount - inFlightCount > Math.max(MIN_LIMIT, answeredPerMilli * maxWaitMillis)) {
             periodsWithoutRefusal = 0;

@@ -30,6 +30,17 @@ class BacklogsTest {
         assertThat(refusedCounts[1]).isZero();
     }
 
+    @Test
+    void recurringOverloadBesideAnotherIsRefusedWithinASecond() {
+        runLoad(10, 2 * CAPACITY, 3 * CAPACITY);
+        runLoad(3, 2 * CAPACITY, CAPACITY / 2);
+        assertThat(backlogs.listOverloadedShards()).containsExactly(0);
+
+        runLoad(1, 2 * CAPACITY, 3 * CAPACITY);
+
+        assertThat(backlogs.listOverloadedShards()).containsExactly(0, 1);
+    }
+
     private void runLoad(int durationSeconds, int... rates) {
         for (int tick = 0; tick < durationSeconds * TICKS_PER_SECOND; tick++) {
             for (int shard = 0; shard < rates.length; shard++) {
