@@ -1,6 +1,7 @@
 package io.fencelog.storage.file;
 
 import io.fencelog.protocol.TimeSource;
+import java.util.function.LongConsumer;
 
 /** Measures how much of the disk the write-ahead log needs. Thread-safe, with one thread for each method that updates it. */
 public final class CommitLoad {
@@ -29,9 +30,11 @@ public final class CommitLoad {
     private static final int AVERAGED_FRAMES = 256;
 
     final ByteRate rate;
+    final CongestionDetector congestion;
     private final TimeSource time;
     private final double busyBytesPerSecond;
     private volatile Reduction reduction;
+    private volatile LongConsumer syncListener = nanos -> {};
     private double usualNanos;
 
     private record Reduction(double headroom, long nanos) {}
@@ -40,12 +43,20 @@ public final class CommitLoad {
         this.time = time;
         busyBytesPerSecond = (double) BUSY_WRITES_PER_SECOND * ioBytes;
         rate = new ByteRate(time);
+        congestion = new CongestionDetector(time);
         reduction = new Reduction(1, time.getMonotonicNanos());
     }
 
+    /** {@code listener} receives the nanoseconds of each later write and fsync of the WAL, on the WAL executor. */
+    public void setSyncListener(LongConsumer listener) {
+        syncListener = listener;
+    }
+
     public void onFrameSynced(long durationNanos, int frameBytes) {
+        syncListener.accept(durationNanos);
         rate.addBytes(frameBytes);
         long latencyNanos = Math.max(0, durationNanos - (long) TRANSFER_NANOS_PER_BYTE * frameBytes);
+        congestion.addSample(latencyNanos);
         if (latencyNanos > TOLERANCE_NANOS + SLOW_TO_USUAL_RATIO * usualNanos) {
             long nowNanos = time.getMonotonicNanos();
             if (nowNanos - reduction.nanos >= REDUCTION_INTERVAL_NANOS) {
