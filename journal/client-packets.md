@@ -12,3 +12,5 @@ A connection carries few shards, each shard's [batch](keyed-batches.md) left at 
 
 The interval is an eighth of the node's mean call time, up to 8 ms, so the mean wait is at most a sixteenth of a call. It applies from 4 ms on, and while over 16 calls are unanswered, so a near or quiet node is not affected.
 A connection then sends at most 125 times a second at a call time of 64 ms. Replies are not paced, and leave when their shard has confirmed them.
+
+The first version also held calls that had waited for the window. The flood of `BacklogScenarioTest` then sent 107,000 to 112,000 calls for 100,000 appends, instead of 101,000 to 104,000. Replies pace those calls already, so they now leave at once.

@@ -16,6 +16,9 @@ A shard that committed nothing could not become overloaded either, and its mean 
 | **Exempt a slowdown only while the records in flight grow** by a fifth every 1.25 s | Chosen. That was the exemption's purpose, and such growth ends by itself |
 | **Limit all pending appends to 2 s of the rate**, with a floor of 64 | Added. A slow shard's calls also wait in the node's window, which the limit did not cover |
 
+In a run at twice the capacity, the hottest shard's limit was lifted once, and its next backlog took 8 s to drain. So while one shard is overloaded, another needs no further proof that the load is open,
+gets no time for its window, and is limited at once if it was overloaded within one deadline.
+
 Five nodes and `bench` shared 14 processors of a busy machine, with 50,000 keyed transfers/s on 40 shards. Two nodes were killed, and a third had the fault for 25 s. Each row is one run, without a violation.
 
 | fault | rules | later than 2 s | refused | longest wait, s | normal after the fault, s |
@@ -37,7 +40,8 @@ by calculation 600 transfers/s across regions, where it needs 7,500.
 | Option | Verdict |
 | --- | --- |
 | Do not count calls above some age | Not built: a stalled shard could then start calls without bound |
-| An equal share among the shards with calls | Chosen for the window. On the node, four stalled shards of five would leave the fifth 60% of its need, by calculation |
+| An equal share among the shards with calls | Built for the window. In the flood of `BacklogScenarioTest`, calls then expired in the node, and 100,000 appends were sent 110,000 to 121,000 times instead of 101,000 to 104,000. On the node, four stalled shards of five would leave the fifth 60% of its need, by calculation |
+| **The same, up to what the shard answers in 250 ms** | Chosen for the window |
 | **A share in proportion to the shard's recent answers** (`AnswerShares`) | Chosen for the budget. It doubles with each round trip, and the shares add up to one budget |
 
 Under an even overload, each shard has its share already, so nothing changes.

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The {@link ShardBacklog}s of one transport. A shard counts as overloaded only after their sum has kept growing, which neither a burst
+ * The {@link ShardBacklog}s of one transport. The first shard counts as overloaded only after their sum has kept growing, which neither a burst
  * nor a caller with a bounded number of pending appends can cause. The public methods are thread-safe.
  */
 public final class Backlogs {
@@ -79,7 +79,7 @@ public final class Backlogs {
         boolean isAnyOverloaded = !overloaded.isEmpty();
         overloaded.clear();
         for (ShardBacklog backlog : backlogsByShard.values()) {
-            if (growthPeriodCount >= MIN_GROWTH_PERIOD_COUNT) {
+            if (isAnyOverloaded || growthPeriodCount >= MIN_GROWTH_PERIOD_COUNT) {
                 backlog.detectOverload(nowMillis, isAnyOverloaded);
             }
             if (backlog.isOverloaded()) {

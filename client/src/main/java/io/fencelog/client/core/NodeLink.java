@@ -120,6 +120,10 @@ final class NodeLink {
 
     void send(Request request, Attempt attempt) {
         pacer.addCall(new Message.Call(attempts.addAttempt(attempt), attempt.queue.route.shard, request));
+        if (!attempt.queue.isEmpty()) {
+            // Behind a full window, replies pace the calls, and a held one would waste its part of the window.
+            pacer.sendHeldCalls();
+        }
     }
 
     void onConnected(long nowMillis) {

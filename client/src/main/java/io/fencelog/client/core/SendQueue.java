@@ -81,12 +81,19 @@ final class SendQueue {
         return failureCount >= FAILURE_BUDGET && nowMillis < nextProbeMillis;
     }
 
-    /** One attempt needs no window, so that other shards cannot starve this one. */
+    /**
+     * One attempt needs no window, so that other shards cannot starve this one. Appends that are answered promptly may use their share
+     * of a window that a stalled shard fills.
+     */
     boolean fitsWindow(NodeLink link) {
         // More Resolves would only take the node's time from the appends.
         boolean isClientBehind = callClass == CallClass.FENCE && scheduler.hasUndeliveredVerdicts();
+        SendWindow window = link.getWindow(callClass);
         return liveAttemptCount == 0
-                || (!isClientBehind && link.getWindow(callClass).isOpen(route.shard, windowDivisor));
+                || (!isClientBehind && window.isOpen(windowDivisor))
+                || (callClass == CallClass.APPEND
+                        && route.backlog.isAnsweredPromptly()
+                        && window.isBelowShare(route.shard));
     }
 
     /** A retry precedes newer calls, except among probes, where it would keep them from being tried. */

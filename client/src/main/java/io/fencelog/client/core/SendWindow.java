@@ -30,12 +30,14 @@ final class SendWindow {
         usedBytesByShard.addAndGet(shard, byteCount);
     }
 
-    /**
-     * Returns whether less than 1/{@code divisor} is in use, or {@code shard} has less than an equal share of that, which the calls of
-     * a stalled shard must not take. The next call may exceed either, so a large one cannot starve.
-     */
-    boolean isOpen(int shard, int divisor) {
-        return Math.min(usedBytes, usedBytesByShard.get(shard) * usedBytesByShard.size()) * divisor < getLimitBytes();
+    /** Returns whether less than 1/{@code divisor} is in use. The next call may exceed that, so a large one cannot starve. */
+    boolean isOpen(int divisor) {
+        return usedBytes * divisor < getLimitBytes();
+    }
+
+    /** Returns whether {@code shard} uses less than an equal share among the shards that use some. */
+    boolean isBelowShare(int shard) {
+        return usedBytesByShard.get(shard) * usedBytesByShard.size() < getLimitBytes();
     }
 
     /** Returns a size at which the batches that each shard may send beyond this window do not multiply it. */

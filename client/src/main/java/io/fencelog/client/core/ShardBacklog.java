@@ -104,6 +104,11 @@ public final class ShardBacklog {
         maxPendingCount = NO_LIMIT;
     }
 
+    /** Returns whether the shard answers the records in flight within one period, so that a further one would not expire in a queue. */
+    boolean isAnsweredPromptly() {
+        return inFlightCount < answeredPerMilli * options.getBacklogPeriodMillis();
+    }
+
     boolean isSaturated() {
         return isSaturated;
     }

@@ -50,15 +50,12 @@ class BacklogTest {
     }
 
     @Test
-    void everyShardHasAnEqualShareOfAWindowThatAnotherFills() {
-        List<SentCall> stalled = sendCalls(0, 100);
-        List<SentCall> sent = sendCalls(1, 100);
-        assertThat(sent).hasSize(WINDOW_CALLS / 2);
-        sent.forEach(call -> cluster.reply(call, new Reply.Done()));
-        assertThat(cluster.takeCalls()).hasSize(WINDOW_CALLS / 2).allMatch(call -> call.shard() == 1);
+    void everyShardHasASlotAndAnEqualShareOfAFullWindow() {
+        List<SentCall> sent = sendCalls(0, 100);
+        assertThat(sendCalls(1, 100)).hasSize(1);
 
-        stalled.subList(0, 11).forEach(call -> cluster.reply(call, new Reply.Done()));
-        assertThat(cluster.takeCalls()).map(SentCall::shard).containsExactlyInAnyOrder(0, 0, 0, 1);
+        sent.subList(0, 11).forEach(call -> cluster.reply(call, new Reply.Done()));
+        assertThat(cluster.takeCalls()).map(SentCall::shard).containsExactlyInAnyOrder(0, 1, 0, 1, 0, 1, 0, 1, 0, 1);
     }
 
     @Test

@@ -190,6 +190,29 @@ class OverloadTest {
     }
 
     @Test
+    void shardKeepsItsThroughputWhileAStalledShardFillsTheWindow() {
+        roundTripMillis = 20;
+        grantWindow(20);
+        runLoad(2, () -> CAPACITY / 2);
+        responder = call -> {
+            if (call.shard() == 0) {
+                cluster.apply(call);
+            }
+        };
+        capacity = 100 * CAPACITY;
+        for (int index = 0; index < 100 * CAPACITY; index++) {
+            cluster.core.call(1, KEYED_APPEND, reply -> {});
+        }
+        waitsMillis.clear();
+
+        runLoad(1, () -> CAPACITY / 2);
+
+        assertThat(waitsMillis)
+                .hasSizeGreaterThan(TICKS_PER_SECOND * CAPACITY / 2 * 9 / 10)
+                .allMatch(wait -> wait < 40);
+    }
+
+    @Test
     void smallCallerIsNotRefusedDuringALongOutage() {
         capacity = 0;
 
