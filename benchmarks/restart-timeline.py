@@ -3,7 +3,7 @@
 
 Usage: restart-timeline.py DIRECTORY COMMAND...
 
-DIRECTORY is the parent of the cluster's directory, such as the --temp-dir of `fencelog chaos`. Linux only.
+DIRECTORY is the --temp-dir of `fencelog chaos`, or the --directory of targets.py. Linux only.
 Phases are seconds from the launch to their first and last log line. Processor seconds cover the command and all nodes.
 """
 
@@ -26,7 +26,16 @@ PHASES = {
     "recovered": ": recovered ",
     "elected": "leading after an election",
 }
-THREAD_GROUPS = {"C1": "C1", "C2": "C2", "load": "recovery", "loop": "loop|apply", "gc": "Shenandoah|VM ", "start": "java|start"}
+THREAD_GROUPS = {"C1": "C1", "C2": "C2", "load": "recovery", "loop": "loop|apply", "gc": "Shenandoah|VM ", "start": "java|start", "io": "io-"}
+
+
+def find_clients(pid):
+    """Returns the IDs of the `fencelog` commands among a process and its children."""
+    try:
+        children = pathlib.Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+        return [child for child in [pid, *children] if b"io.fencelog.cli.Main" in pathlib.Path(f"/proc/{child}/cmdline").read_bytes()]
+    except OSError:
+        return []
 
 
 def sample_threads(pid, process_group, thread_ticks):
@@ -35,7 +44,9 @@ def sample_threads(pid, process_group, thread_ticks):
         for thread_id in os.listdir(f"/proc/{pid}/task"):
             name, fields = pathlib.Path(f"/proc/{pid}/task/{thread_id}/stat").read_text().split("(", 1)[1].rsplit(")", 1)
             group = next((group for group, pattern in THREAD_GROUPS.items() if re.match(pattern, name)), "other")
-            thread_ticks[thread_id] = (process_group or group, sum(map(int, fields.split()[11:13])))
+            if process_group:
+                group = f"{process_group}-gc" if group == "gc" else process_group
+            thread_ticks[thread_id] = (group, sum(map(int, fields.split()[11:13])))
     except OSError:
         pass
 
@@ -45,8 +56,9 @@ def record_run(directory, command):
     process = subprocess.Popen(command)
     launch_times, log_files, thread_ticks, samples = {}, {}, {}, []
     while process.poll() is None:
-        sample_threads(process.pid, "client", thread_ticks)
-        for pid_file in directory.glob("*/*/pid"):
+        for pid in find_clients(process.pid):
+            sample_threads(pid, "client", thread_ticks)
+        for pid_file in [*directory.glob("*/*/pid"), *directory.glob("*/cluster/*/pid")]:
             try:
                 pid = int(pid_file.read_text())
                 is_node = pid_file.parent.name != "proxy"
