@@ -1,5 +1,6 @@
 package io.fencelog.node;
 
+import io.fencelog.node.core.LoopClock;
 import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.peer.PeerTable;
 import io.fencelog.replica.Replica;
@@ -61,6 +62,7 @@ final class ReplicaTicker {
         long dueCount = hasPeerFailed
                 ? all.size()
                 : nowMillis * all.size() / ROTATION_MILLIS - previousMillis * all.size() / ROTATION_MILLIS;
+        long elapsedMillis = nowMillis - previousMillis;
         previousMillis = nowMillis;
         for (long remaining = Math.min(dueCount, all.size()); remaining > 0; remaining--) {
             rotation = (rotation + 1) % all.size();
@@ -71,7 +73,7 @@ final class ReplicaTicker {
             }
         }
         isVisiting = true;
-        for (int remaining = queue.size(); remaining > 0; remaining--) {
+        for (long remaining = hasPeerFailed ? queue.size() : countDueVisits(elapsedMillis); remaining > 0; remaining--) {
             Replica replica = queue.remove();
             visitor.accept(replica);
             long idleMillis = nowMillis - inputMillisByShard.get(replica.getShard());
@@ -81,6 +83,13 @@ final class ReplicaTicker {
             }
         }
         isVisiting = false;
+    }
+
+    /** With many replicas, the queued ones take turns, so that each gets a visit within a number of ticks that is the sweep factor. */
+    private long countDueVisits(long elapsedMillis) {
+        long cycleMillis = (long) replicas.getSweepFactor() * LoopClock.TICK_MILLIS;
+        long dueCount = queue.size() * Math.max(elapsedMillis, LoopClock.TICK_MILLIS) / cycleMillis;
+        return Math.min(queue.size(), Math.max(CHEAP_VISIT_COUNT, dueCount));
     }
 
     /** The followers of a failed peer must not wait for their turn before they campaign. */

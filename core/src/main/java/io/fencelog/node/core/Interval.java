@@ -15,10 +15,15 @@ public final class Interval {
 
     /** Returns whether the period has passed, and if so starts the next one. */
     public boolean tryRestart(long nowMillis) {
+        return tryRestart(nowMillis, 1);
+    }
+
+    /** As {@link #tryRestart(long)}, but the next period is {@code factor} times as long. */
+    public boolean tryRestart(long nowMillis, int factor) {
         if (nowMillis < dueMillis) {
             return false;
         }
-        dueMillis = nowMillis + periodMillis;
+        dueMillis = nowMillis + factor * periodMillis;
         return true;
     }
 }

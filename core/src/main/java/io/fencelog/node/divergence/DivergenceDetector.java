@@ -38,6 +38,9 @@ public final class DivergenceDetector implements StateVerifier {
     /** A fraction of the time between two hash checks, so that every check is reported and compared. */
     private static final int REPORT_INTERVAL_MILLIS = 250;
 
+    /** Keeps the reports of a node with many replicas more frequent than the checks of a leader with few. */
+    private static final int MAX_REPORT_FACTOR = 3;
+
     private final int ownId;
     private final ReplicaSet replicas;
     private final PeerNetwork network;
@@ -143,7 +146,7 @@ public final class DivergenceDetector implements StateVerifier {
         outvoted.tick();
         tiedShards.removeDeletedShards(replicas);
         mismatches.removeDeletedShards(replicas);
-        if (!reportInterval.tryRestart(nowMillis)) {
+        if (!reportInterval.tryRestart(nowMillis, Math.min(MAX_REPORT_FACTOR, replicas.getSweepFactor()))) {
             return;
         }
         problemsByShard.clear();

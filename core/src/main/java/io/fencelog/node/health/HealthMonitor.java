@@ -117,7 +117,7 @@ public final class HealthMonitor {
         if (reachesMajority(peerIds)) {
             majorityMillis = nowMillis;
         }
-        if (starting || leaderless || replicaCheckInterval.tryRestart(nowMillis)) {
+        if (starting || leaderless || replicaCheckInterval.tryRestart(nowMillis, replicas.getSweepFactor())) {
             checkReplicas(nowMillis);
         }
 

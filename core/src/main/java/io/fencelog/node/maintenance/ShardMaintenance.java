@@ -71,12 +71,19 @@ public final class ShardMaintenance {
         }
     }
 
-    /** Skips most checks of a state that was already compared: they would be the only writes of an idle cluster. */
+    /**
+     * Skips most checks of a state that was already compared: they would be the only writes of an idle cluster. With many
+     * replicas, the checks of a changing state are spaced too, unless a replica needs one to confirm its snapshot.
+     */
     private void proposeHashCheck(Replica replica) {
         boolean compared = replica.getState().getHashCheck().getIndex() == replica.getAppliedIndex();
-        int runsPerCheck =
-                divergence.isDigestMissing(replica) ? RUNS_PER_RESTORED_HASH_CHECK : RUNS_PER_IDLE_HASH_CHECK;
-        if (!compared || (runCount + replica.getShard()) % runsPerCheck == 0) {
+        int runsPerCheck;
+        if (divergence.isDigestMissing(replica)) {
+            runsPerCheck = compared ? RUNS_PER_RESTORED_HASH_CHECK : 1;
+        } else {
+            runsPerCheck = compared ? RUNS_PER_IDLE_HASH_CHECK : replicas.getSweepFactor();
+        }
+        if ((runCount + replica.getShard()) % runsPerCheck == 0) {
             replica.propose(Command.CheckHash.WITHOUT_HASH);
         }
     }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 /** What the key indexes of one node share: the memory budget, the key readers, one merge and one filter job at a time. Event loop only. */
 public final class KeyIndexes {
     private static final int PLANNING_INTERVAL_MILLIS = 100;
+
+    /** The search for merges and filter jobs visits every index, so a node with more of them skips intervals. */
+    private static final int INDEXES_PER_PLANNING_INTERVAL = 200;
+
     private static final int MERGE_RETRY_MILLIS = 5000;
     private static final int MAX_TABLE_BYTES = 8 << 20;
 
@@ -47,6 +51,7 @@ public final class KeyIndexes {
     private final LongSupplier freeBytes;
     private final List<KeyIndex> indexes = new ArrayList<>();
     private long nextPlanningMillis;
+    private int unplannedCount;
     private long nextMergeMillis;
     private long tableBytes;
 
@@ -85,9 +90,12 @@ public final class KeyIndexes {
         if (nowMillis >= nextPlanningMillis) {
             nextPlanningMillis = nowMillis + PLANNING_INTERVAL_MILLIS;
             flushTables();
-            indexes.forEach(index -> index.runs.restoreIntactRuns());
-            filterJobs.startJob();
-            startMerge();
+            if (++unplannedCount * INDEXES_PER_PLANNING_INTERVAL >= indexes.size()) {
+                unplannedCount = 0;
+                indexes.forEach(index -> index.runs.restoreIntactRuns());
+                filterJobs.startJob();
+                startMerge();
+            }
         }
     }
 
