@@ -96,7 +96,7 @@ final class WrongResults {
         leader.findReplica(source)
                 .ifPresent(replica -> leader.getProcess().submit(node -> {
                     FieldSupport fields = FieldSupport.extraction();
-                    Object ledShard = fields.fieldValue("delivery.ledShards", Map.class, node)
+                    Object ledShard = fields.fieldValue("parts.delivery.ledShards", Map.class, node)
                             .get(source);
                     if (ledShard == null) {
                         return;
