@@ -5,6 +5,9 @@ import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.ApplyWorkers;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -21,6 +24,9 @@ final class FollowerApplyQueue {
     /** The iterations of a restarted node take 100 ms and more. A fixed slice would leave its new leaders a twentieth of them. */
     private static final long MAX_LEADER_SLICE_NANOS = 10 * TimeSlice.MAX_NANOS;
 
+    /** With similar backlogs, the preferred followers suffice. The others substitute for one that is far behind, or absent. */
+    private static final int SUBSTITUTE_COST_FACTOR = 3;
+
     private final @Nullable ApplyWorkers workers;
     private final TimeSlice leaderSlice;
     private final Queue<Replica> loopReplicas = new ArrayDeque<>();
@@ -30,6 +36,8 @@ final class FollowerApplyQueue {
     // The awaited entries of this iteration: all that were offered, and those that wait for startAwaitedTasks.
     private long offeredBytes;
     private long queuedBytes;
+
+    private record RankedReplica(Replica replica, long cost) {}
 
     FollowerApplyQueue(@Nullable ApplyWorkers workers, TimeSource time) {
         this.workers = workers;
@@ -66,7 +74,7 @@ final class FollowerApplyQueue {
             return false;
         }
         leaderSlice.start();
-        leaderSlice.finish(applyInLeaderSlice(Replica::isAwaitedAsLeader) || applyInLeaderSlice(isPreferredFollower));
+        leaderSlice.finish(applyInLeaderSlice(selectAwaited(isPreferredFollower)));
         boolean canApply = false;
         for (int remaining = loopReplicas.size(); remaining > 0; remaining--) {
             Replica replica = loopReplicas.remove();
@@ -105,10 +113,30 @@ final class FollowerApplyQueue {
         return unappliedBytes;
     }
 
-    /** Returns whether the slice has ended before the replicas that match {@code filter} had finished. */
-    private boolean applyInLeaderSlice(Predicate<Replica> filter) {
+    /**
+     * Returns the replicas that a write waits for, or is likely to, in the order in which to apply them. The shortest backlogs come
+     * first, so for each shard, the nodes that finish first are a majority with little to apply.
+     */
+    private List<RankedReplica> selectAwaited(Predicate<Replica> isPreferredFollower) {
+        List<RankedReplica> awaited = new ArrayList<>();
         for (Replica replica : loopReplicas) {
-            boolean canApply = filter.test(replica);
+            if (replica.isAwaitedAsLeader()) {
+                awaited.add(new RankedReplica(replica, 0));
+            } else if (isPreferredFollower.test(replica)) {
+                awaited.add(new RankedReplica(replica, replica.getUnappliedBytes()));
+            } else if (replica.isAwaitedForResults()) {
+                awaited.add(new RankedReplica(replica, SUBSTITUTE_COST_FACTOR * replica.getUnappliedBytes()));
+            }
+        }
+        awaited.sort(Comparator.comparingLong(RankedReplica::cost));
+        return awaited;
+    }
+
+    /** Returns whether the slice has ended before the {@code awaited} replicas had finished. */
+    private boolean applyInLeaderSlice(List<RankedReplica> awaited) {
+        for (RankedReplica ranked : awaited) {
+            Replica replica = ranked.replica();
+            boolean canApply = true;
             while (canApply && !leaderSlice.isOver()) {
                 canApply = replica.applyEntries(leaderSlice::isOver);
             }
