@@ -53,6 +53,9 @@ final class NodeRuntime implements NodeService {
     private static final int MIN_STATUS_INTERVAL_MILLIS = 50;
     private static final int MAX_STATUS_INTERVAL_MILLIS = 200;
 
+    /** A status is slow to collect with many replicas, and on cold code. The next one waits this many times as long. */
+    private static final int STATUS_DELAY_FACTOR = 50;
+
     private static final long MIN_PEER_BUFFER_BYTES = 8 << 20;
     private static final long MAX_PEER_BUFFER_BYTES = 64 << 20;
 
@@ -240,13 +243,7 @@ final class NodeRuntime implements NodeService {
     private void runNode(Node node) {
         driver.start(node);
         phase = Phase.RUNNING;
-        publishStatus();
-        // A status takes time in proportion to the replicas, so the interval does too: one millisecond for each.
-        int replicaCount = driver.getNode().getReplicas().size();
-        loop.scheduleGuarded(
-                this::publishStatus,
-                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
-                        * (long) ReplicaSet.computeSweepFactor(replicaCount));
+        repeatStatus();
         sockets.startAccepting();
     }
 
@@ -271,6 +268,18 @@ final class NodeRuntime implements NodeService {
 
     void allowPollingWhile(BooleanSupplier condition) {
         loop.allowPollingWhile(condition);
+    }
+
+    private void repeatStatus() {
+        long startNanos = System.nanoTime();
+        publishStatus();
+        long delayMillis = TimeUnit.NANOSECONDS.toMillis(STATUS_DELAY_FACTOR * (System.nanoTime() - startNanos));
+        long maxDelayMillis = (long) MAX_STATUS_INTERVAL_MILLIS
+                * ReplicaSet.computeSweepFactor(driver.getNode().getReplicas().size());
+        loop.schedule(
+                () -> loop.runGuarded(this::repeatStatus),
+                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(maxDelayMillis, delayMillis)),
+                TimeUnit.MILLISECONDS);
     }
 
     private void publishStatus() {
