@@ -73,7 +73,9 @@ final class ReplicaTicker {
             }
         }
         isVisiting = true;
-        for (long remaining = hasPeerFailed ? queue.size() : countDueVisits(elapsedMillis); remaining > 0; remaining--) {
+        for (long remaining = hasPeerFailed ? queue.size() : countDueVisits(elapsedMillis);
+                remaining > 0;
+                remaining--) {
             Replica replica = queue.remove();
             visitor.accept(replica);
             long idleMillis = nowMillis - inputMillisByShard.get(replica.getShard());
