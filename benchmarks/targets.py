@@ -45,6 +45,7 @@ class Row:
     cluster_options: tuple[str, ...] = ()
     rate: int | None = None
     preferred_zone: str = ""
+    bench_options: tuple[str, ...] = ()
 
 
 @dataclass(frozen=True)
@@ -58,11 +59,13 @@ LATENCY = "p50Ms p99Ms p999Ms maxMs shardP99Ms creditP99Ms sendLagP99Ms serverCp
 ITERATIONS = "maxClientIterationMs maxNodeIterationMs"
 CAPACITY = f"achievedRate {LATENCY} maxUncredited benchCpuCores"
 STALL = f"stallMs maxMs achievedRate callsPerCommit {ITERATIONS} elections"
+RESTART = f"{STALL} medianBacklogSeconds lastBacklogSeconds"
 FAILOVER = "maxMs failureMaxMs returnMaxMs elections"
 SLOW_NODE = f"healthyP99Ms faultP99Ms {FAILOVER}"
 PROXY = ("--proxy",)
 REGIONS = ("--nodes", "9", "--zones", "3", "--zone-delay", "10", "--tls")
 THREE_NODES = ("--nodes", "3", "--heap", "2048")
+LARGE_NODE = ("--nodes", "1", "--heap", "20000")
 ROWS = {
     "peak": Row("peak", LATENCY),
     "production": Row("production", f"{LATENCY} readP99Ms", cluster_options=("--tls",)),
@@ -81,6 +84,12 @@ ROWS = {
     "sessions-restart": Row("sessions-restart", STALL, core_count=8),
     "flood400": Row("flood400", STALL, core_count=8),
     "power-loss": Row("production-power-loss", STALL),
+    "restart": Row("kill-all", RESTART, core_count=8),
+    "busy-restart": Row("busy-restart", RESTART),
+    "large-restart": Row("large-restart", STALL, cluster_options=LARGE_NODE, bench_options=("--sample-check",)),
+    "busy-kill": Row("busy-kill", SLOW_NODE),
+    "busy-pause": Row("busy-pause", SLOW_NODE),
+    "kill-two": Row("kill-two", f"{FAILOVER} stallMs"),
     "kill": Row("fleet-kill", FAILOVER),
     "pause": Row("fleet-pause", FAILOVER),
     "isolate": Row("fleet-isolate", FAILOVER, cluster_options=PROXY),
@@ -147,11 +156,13 @@ def start_cluster(system: System, directory: Path, *options: Any) -> Iterator[No
             run_fencelog(system, "cluster", "down", "--dir", directory / "cluster")
 
 
-def run_bench(system: System, workload: Json, directory: Path) -> Json:
+def run_bench(system: System, workload: Json, directory: Path, *extra_options: str) -> Json:
     """Runs `workload` on the cluster that `start_cluster` started in `directory`."""
     workload_file = directory / "workload.json"
     workload_file.write_text(json.dumps(workload))
-    options = ["--dir", directory / "cluster", "--workload", workload_file, "--history", directory / "history"]
+    options = ["--dir", directory / "cluster", "--workload", workload_file, *extra_options]
+    if "--sample-check" not in options:
+        options += ["--history", directory / "history"]
     return json.loads(run_fencelog(system, "bench", "--json", *options))
 
 
@@ -176,7 +187,7 @@ def run_installation(system: System, row: Row, workload: Json, directory: Path) 
             setting = ["preferredLeaderZone", row.preferred_zone]
             run_fencelog(system, "config", "set", *setting, "--dir", directory / "cluster")
         if "voterSeconds" not in row.figures:
-            return run_bench(system, workload, directory)
+            return run_bench(system, workload, directory, *row.bench_options)
         run_bench(system, workload | read_workload("catch-up-history"), directory)
         with ThreadPoolExecutor() as executor:
             result = executor.submit(run_bench, system, workload, directory)
@@ -204,12 +215,22 @@ def compute_fault_figures(result: Json) -> Figures:
     }
 
 
+def compute_backlog_figures(result: Json) -> Figures:
+    """Counts from the end of the last fault, when the restarted nodes answer status."""
+    end_second = max(fault["endSecond"] for fault in result["faults"])
+    return {
+        "medianBacklogSeconds": result["backlogs"]["medianEndSecond"] - end_second,
+        "lastBacklogSeconds": result["backlogs"]["lastEndSecond"] - end_second,
+    }
+
+
 def compute_figures(result: Json) -> Figures:
     highest_offer = max(sample["offered"] for sample in result["timeline"])
     overloaded = [sample["committed"] for sample in result["timeline"] if sample["offered"] >= 0.9 * highest_offer]
     return {
         **result,
         **(compute_fault_figures(result) if result["faults"] else {}),
+        **(compute_backlog_figures(result) if result["faults"] and result.get("backlogs") else {}),
         **({"shardP99Ms": result["worstShard"]["p99Ms"]} if "worstShard" in result else {}),
         "stallMs": result["check"]["maxWriteStallMs"],
         "creditP99Ms": result["creditLag"]["p99Ms"],

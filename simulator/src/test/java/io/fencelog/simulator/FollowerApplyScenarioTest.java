@@ -10,6 +10,7 @@ import io.fencelog.protocol.Request;
 import io.fencelog.replica.Replica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Nodes 2 and 4 have apply workers, and node 5 applies on its event loop. Node 4 hands off even the smallest awaited entry. */
@@ -135,6 +136,32 @@ class FollowerApplyScenarioTest extends Scenario {
 
         cluster.stepMicros = 0;
         assertThat(countUnappliedBytesOfNode5(false)).isGreaterThan(storedBytes / 3);
+    }
+
+    @Test
+    void longBacklogDoesNotDelayTheShortOnesOfOtherShards() {
+        startCluster(Profile.createForBacklogs(10));
+        commitPayments(50);
+        int busyShard = IntStream.range(0, 10)
+                .filter(shard -> cluster.getMetadata().getPlacement(shard).indexOf(5) == 1)
+                .findFirst()
+                .orElseThrow();
+        for (int count = 0; count < 1000; count++) {
+            engine.submitPayment(createPayment(busyShard));
+            simulation.waitUntil("payment-commits", engine::isSettled);
+        }
+        events.runFor(200);
+        crashNodes(ALL_NODE_IDS);
+        cluster.stepMicros = 300;
+        startNodes(ALL_NODE_IDS);
+        Replica busyReplica = cluster.getNode(5).findReplica(busyShard).orElseThrow();
+        long storedBytes = busyReplica.getUnappliedBytes();
+
+        simulation.waitUntil(
+                "entries-applied", () -> countUnappliedBytesOfNode5(true) == busyReplica.getUnappliedBytes());
+
+        cluster.stepMicros = 0;
+        assertThat(busyReplica.getUnappliedBytes()).isGreaterThan(storedBytes / 2);
     }
 
     @Test

@@ -173,6 +173,24 @@ class StartupScenarioTest extends Scenario {
                 .isLessThanOrEqualTo(4 * intervalBytes);
     }
 
+    @Test
+    void smallSnapshotsAboveTheReplayLimitAreWrittenTogether() {
+        startCluster(Profile.createFixed(20));
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 1 << 30);
+        commitPayments(40);
+        simulation.operator.setSetting(Setting.SNAPSHOT_INTERVAL_BYTES, 4 << 10);
+
+        simulation.waitUntil("snapshots-started", () -> countSavingReplicas() > 0);
+
+        assertThat(countSavingReplicas()).isGreaterThan(3);
+    }
+
+    private long countSavingReplicas() {
+        return cluster.getNode(1).getReplicas().stream()
+                .filter(replica -> replica.getSnapshots().isSaving())
+                .count();
+    }
+
     private void crashAndRollBackNode3WithoutEvidence() {
         network.dropPackets(packet -> packet.message() instanceof PeerMessage.Heartbeat && packet.senderId() == 3);
         MemoryDisk oldDisk = cluster.getNode(3).disk.getFiles().copy(true);

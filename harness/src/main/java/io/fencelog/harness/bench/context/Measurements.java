@@ -79,6 +79,7 @@ public final class Measurements {
             shardWaits.get(shard).histogram().recordValue(nowMicros - intendedMicros);
             if (nowMicros - intendedMicros > SLOW_COMMIT_MICROS) {
                 slowCommitCount.increment();
+                shardWaits.get(shard).backlogEndSecond().accumulate(clock.toSecond(nowMicros));
             }
         }
     }

@@ -37,7 +37,7 @@ public record GeneratorData(
         @Nullable SampleEvidence evidence) {
 
     /** The encoded {@link ShardWaits} of one shard. */
-    public record ShardData(String histogram, long refused) {}
+    public record ShardData(String histogram, long refused, double backlogEndSecond) {}
 
     /** The waits of the transfers and of the credits that one second of the timeline covers. */
     public record SecondHistograms(String commits, String credits) {}
@@ -70,7 +70,8 @@ public record GeneratorData(
                 context.measurements.shardWaits.stream()
                         .map(waits -> new ShardData(
                                 encodeHistogram(waits.histogram()),
-                                waits.refusedCount().sum()))
+                                waits.refusedCount().sum(),
+                                waits.backlogEndSecond().get()))
                         .toList(),
                 seconds,
                 evidence);

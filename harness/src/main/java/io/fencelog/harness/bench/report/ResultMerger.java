@@ -84,6 +84,7 @@ public final class ResultMerger {
         List<Second> timeline = mergeTimelines();
         CheckReport check = mergeChecks();
         long committedCount = sumCounts(BenchResult::committed);
+        List<ShardWaits> shards = mergeShards();
         return new BenchResult(
                 first.name(),
                 first.seed(),
@@ -97,7 +98,8 @@ public final class ResultMerger {
                 commits.p999Ms(),
                 commits.maxMs(),
                 sumCounts(BenchResult::over2s),
-                WorstShard.select(mergeShards(), commits.maxMs()),
+                WorstShard.select(shards, commits.maxMs()),
+                Backlogs.find(shards),
                 Recovery.find(timeline, first.faults(), timeoutMillis),
                 committedCount,
                 sumCounts(BenchResult::never),
@@ -157,6 +159,7 @@ public final class ResultMerger {
                 GeneratorData.ShardData data = getData(result).shards().get(shard);
                 shards.get(shard).histogram().add(GeneratorData.decodeHistogram(data.histogram()));
                 shards.get(shard).refusedCount().add(data.refused());
+                shards.get(shard).backlogEndSecond().accumulate(data.backlogEndSecond());
             }
         }
         return shards;

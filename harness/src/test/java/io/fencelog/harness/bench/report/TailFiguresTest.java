@@ -27,6 +27,17 @@ class TailFiguresTest {
     }
 
     @Test
+    void findsTheEndsOfTheMedianAndTheLastBacklog() {
+        List<ShardWaits> shards = List.of(new ShardWaits(), new ShardWaits(), new ShardWaits());
+        assertThat(Backlogs.find(shards)).isNull();
+
+        shards.get(0).backlogEndSecond().accumulate(20);
+        shards.get(0).backlogEndSecond().accumulate(11);
+        shards.get(2).backlogEndSecond().accumulate(12.5);
+        assertThat(Backlogs.find(shards)).isEqualTo(new Backlogs(12.5, 20));
+    }
+
+    @Test
     void measuresRecoveryFromDropOfRate() {
         List<BenchResult.Second> timeline = new ArrayList<>();
         addSecond(timeline, 100, 0, 5);
