@@ -13,6 +13,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [What a keyed transfer allocates](keyed-allocation.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
+- [Fewer bytes per key](key-writes.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)
@@ -64,6 +65,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Archives: writing each byte once](archives.md)
 - [One storage mode, written by block](one-storage-mode.md)
 - [One scheduler for background disk work](disk-scheduler.md)
+- [A slow disk under a bare majority](slow-disks.md)
 - [Levels of the disk reserve](disk-reserve-levels.md)
 - [Disks of different sizes](uneven-disks.md)
 

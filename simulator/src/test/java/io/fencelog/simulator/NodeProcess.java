@@ -15,6 +15,8 @@ import io.fencelog.protocol.TrafficClass;
 import io.fencelog.protocol.WireVersion;
 import io.fencelog.storage.DiskStorage;
 import io.fencelog.storage.Storage;
+import io.fencelog.storage.disk.ObservedDisk;
+import io.fencelog.storage.file.PausableExecutor;
 import io.fencelog.storage.file.StorageExecutors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -55,6 +57,9 @@ final class NodeProcess {
 
     /** Set while the process loads its replicas. */
     private @Nullable StartupMonitor startupMonitor;
+
+    /** Set while a storage task runs. */
+    private @Nullable SimulatedDiskTask diskTask;
 
     private int pauseCount;
     private int diskHangCount;
@@ -311,17 +316,18 @@ final class NodeProcess {
 
     private Storage openStorage() {
         StorageExecutors executors = new StorageExecutors(
-                eventLoop,
+                this::postStorageCompletion,
                 createDiskThread(),
                 createDiskThread(),
                 createDiskThread(),
+                new PausableExecutor(createDiskThread(), remainingNanos -> diskTask.addPause(remainingNanos)),
                 createDiskThread(),
                 List.of(
                         createDiskThread(() -> keyReaderHangCount == 0),
                         createDiskThread(() -> keyReaderHangCount == 0)));
         try {
             return DiskStorage.open(
-                    machine.disk.getFiles(),
+                    new ObservedDisk(machine.disk.getFiles(), name -> (bytes, isSync) -> onDeviceWrite(bytes)),
                     SimulatedCluster.CLUSTER_ID,
                     machine.id,
                     context.profile().storageOptions(),
@@ -330,6 +336,29 @@ final class NodeProcess {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    private void postStorageCompletion(Runnable completion) {
+        if (diskTask == null) {
+            eventLoop.execute(completion);
+        } else {
+            diskTask.addCompletion(() -> eventLoop.execute(completion));
+        }
+    }
+
+    private void onDeviceWrite(long bytes) {
+        if (diskTask != null && bytes > 0) {
+            diskTask.addTransfer(bytes);
+        }
+    }
+
+    private void runDiskTask(Runnable task, Runnable callback) {
+        SimulatedDiskTask waits = new SimulatedDiskTask(context.events(), machine);
+        diskTask = waits;
+        machine.runTask(task);
+        diskTask = null;
+        machine.clock.setBlockedMicros(0);
+        waits.replaySteps(this::isAlive, callback);
     }
 
     /** An occasional outlier lets the other threads overtake this one by many tasks. */
@@ -349,7 +378,7 @@ final class NodeProcess {
                 context.events(),
                 this::drawDiskDelayMicros,
                 () -> isScheduled() && diskHangCount == 0 && isRunnable.getAsBoolean(),
-                tasks -> machine.runTask(tasks.remove()));
+                (tasks, callback) -> runDiskTask(tasks.remove(), callback));
         threads.add(thread);
         return thread;
     }

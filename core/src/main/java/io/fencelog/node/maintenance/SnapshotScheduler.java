@@ -104,7 +104,7 @@ public final class SnapshotScheduler {
                 overdueAttempts.add(
                         new Attempt(replica, replica.getSnapshots().getLatest().index()));
             }
-            replica.saveSnapshot();
+            replica.saveSnapshot(/* isUrgent= */ false);
         }
         nextMillis = Math.max(nextMillis, clock.getNowMillis() + groupBytes / MAX_BYTES_PER_MILLI);
     }
