@@ -265,7 +265,7 @@ public final class LongTable {
             int slotCount = isFixed ? FIXED_SLOT_COUNT : input.readByte() * SLOT_STEP;
             Limits.checkRange("page slotCount", slotCount, SLOT_STEP, MAX_SLOT_COUNT);
             long[] page = storedLayout.createPage(0, pageDepth, slotCount);
-            page[ENTRY_COUNT] = codec.readSlots(input, page);
+            table.contentHash += codec.readSlots(input, page);
             Limits.checkRange(
                     "page entryCount",
                     page[ENTRY_COUNT],
@@ -273,7 +273,6 @@ public final class LongTable {
                     PageLayout.getMaxEntryCount(isFixed ? MAX_SLOT_COUNT : slotCount));
             table.heapBytes += getPageBytes(page);
             table.size += page[ENTRY_COUNT];
-            table.contentHash += storedLayout.hashEntries(page);
             table.depth = Math.max(table.depth, pageDepth);
             pages.add(isFixed || !storedLayout.equals(layout) ? table.resizePage(page, storedLayout) : page);
             index += 1 << (depth - pageDepth);

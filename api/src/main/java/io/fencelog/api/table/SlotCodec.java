@@ -1,8 +1,11 @@
 package io.fencelog.api.table;
 
+import static io.fencelog.api.table.PageLayout.ENTRY_COUNT;
 import static io.fencelog.api.table.PageLayout.FIRST_SLOT;
 import static io.fencelog.api.table.PageLayout.MAX_SLOT_COUNT;
 import static io.fencelog.api.table.PageLayout.SLOT_COUNT;
+import static io.fencelog.api.table.PageLayout.TAG;
+import static io.fencelog.api.table.PageLayout.VALUE;
 
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -22,7 +25,8 @@ import java.util.Arrays;
  * column: the entries' low halves, highCount, highCount high halves; highCount is 1 if all high halves are equal
  * </pre>
  *
- * The loops over slots have no branch, because the occupied slots are unpredictable.
+ * The loops over slots have no branch, because the occupied slots are unpredictable. They read arrays from local variables, because C1
+ * repeats the collector's barrier at each load of a field.
  */
 final class SlotCodec {
     private static final int MAX_BITMAP_WORDS = MAX_SLOT_COUNT / Integer.SIZE;
@@ -37,8 +41,9 @@ final class SlotCodec {
     /** The slot of each entry. */
     private final int[] slots = new int[MAX_SLOT_COUNT];
 
-    private final int[] lows = new int[MAX_SLOT_COUNT];
-    private final int[] highs = new int[MAX_SLOT_COUNT];
+    // The halves of each column.
+    private final int[][] lows = new int[TAG + 1][MAX_SLOT_COUNT];
+    private final int[][] highs = new int[TAG + 1][MAX_SLOT_COUNT];
 
     SlotCodec(PageLayout layout) {
         slotLength = layout.slotLength();
@@ -59,8 +64,8 @@ final class SlotCodec {
         output.write(bytes, 0, words.position() * Integer.BYTES);
     }
 
-    /** Fills the slots of an empty {@code page}, and returns the number of occupied ones. */
-    int readSlots(DataInput input, long[] page) throws IOException {
+    /** Fills the slots of an empty {@code page}, and its entry count, and returns its {@link PageLayout#hashEntries}. */
+    long readSlots(DataInput input, long[] page) throws IOException {
         int slotCount = (int) page[SLOT_COUNT];
         int wordCount = input.readInt();
         input.readFully(bytes, 0, wordCount * Integer.BYTES);
@@ -70,40 +75,77 @@ final class SlotCodec {
             throw new IOException("the bitmap of a page contradicts its entryCount=" + entryCount);
         }
         for (int column = 0; column < slotLength; column++) {
-            getColumn(page, column, entryCount);
+            getColumn(column, entryCount);
         }
-        return entryCount;
+        page[ENTRY_COUNT] = entryCount;
+        return fillSlots(page, entryCount);
     }
 
     /** Converts {@link #bitmap} to {@link #slots}, and returns their number. */
     private int listSlots(int slotCount) {
+        int[] entrySlots = slots;
         int entryCount = 0;
-        for (int index = 0; index < slotCount; index++) {
-            slots[entryCount] = FIRST_SLOT + slotLength * index;
-            entryCount += (bitmap[index >>> 5] >>> (index & 31)) & 1;
+        int slot = FIRST_SLOT;
+        for (int wordIndex = 0; wordIndex < slotCount / Integer.SIZE; wordIndex++) {
+            int word = bitmap[wordIndex];
+            for (int bit = 0; bit < Integer.SIZE; bit++, slot += slotLength) {
+                entrySlots[entryCount] = slot;
+                entryCount += (word >>> bit) & 1;
+            }
         }
         return entryCount;
     }
 
     private void putColumn(long[] page, int column, int entryCount) {
+        int[] entrySlots = slots;
+        int[] columnLows = lows[column];
+        int[] columnHighs = highs[column];
         for (int index = 0; index < entryCount; index++) {
-            long element = page[slots[index] + column];
-            lows[index] = (int) element;
-            highs[index] = (int) (element >>> Integer.SIZE);
+            long element = page[entrySlots[index] + column];
+            columnLows[index] = (int) element;
+            columnHighs[index] = (int) (element >>> Integer.SIZE);
         }
-        boolean isConstant = entryCount == 0 || Arrays.equals(highs, 0, entryCount - 1, highs, 1, entryCount);
+        boolean isConstant =
+                entryCount == 0 || Arrays.equals(columnHighs, 0, entryCount - 1, columnHighs, 1, entryCount);
         int highCount = isConstant ? 1 : entryCount;
-        words.put(lows, 0, entryCount).put(highCount).put(highs, 0, highCount);
+        words.put(columnLows, 0, entryCount).put(highCount).put(columnHighs, 0, highCount);
     }
 
-    private void getColumn(long[] page, int column, int entryCount) {
-        int highCount = words.get(lows, 0, entryCount).get();
-        words.get(highs, 0, highCount);
+    private void getColumn(int column, int entryCount) {
+        int highCount = words.get(lows[column], 0, entryCount).get();
+        words.get(highs[column], 0, highCount);
         if (highCount == 1) {
-            Arrays.fill(highs, 0, entryCount, highs[0]);
+            Arrays.fill(highs[column], 0, entryCount, highs[column][0]);
         }
+    }
+
+    /** Joins the columns and hashes them in one pass. Without tags, that column is all zeros. */
+    private long fillSlots(long[] page, int entryCount) {
+        int[] entrySlots = slots;
+        int[] keyLows = lows[0];
+        int[] keyHighs = highs[0];
+        int[] valueLows = lows[VALUE];
+        int[] valueHighs = highs[VALUE];
+        int[] tagLows = lows[TAG];
+        int[] tagHighs = highs[TAG];
+        boolean hasTags = slotLength > TAG;
+        long hash = 0;
         for (int index = 0; index < entryCount; index++) {
-            page[slots[index] + column] = ((long) highs[index] << Integer.SIZE) | (lows[index] & 0xFFFFFFFFL);
+            int slot = entrySlots[index];
+            long keyComplement = joinHalves(keyHighs[index], keyLows[index]);
+            long value = joinHalves(valueHighs[index], valueLows[index]);
+            long tag = joinHalves(tagHighs[index], tagLows[index]);
+            page[slot] = keyComplement;
+            page[slot + VALUE] = value;
+            if (hasTags) {
+                page[slot + TAG] = tag;
+            }
+            hash += PageLayout.hashChange(~keyComplement, value, tag);
         }
+        return hash;
+    }
+
+    private static long joinHalves(int high, int low) {
+        return ((long) high << Integer.SIZE) | (low & 0xFFFFFFFFL);
     }
 }
