@@ -45,7 +45,7 @@ final class FollowerApplyQueue {
     }
 
     void add(Replica replica) {
-        (workers != null && replica.canLendState() ? workerReplicas : loopReplicas).add(replica);
+        (workers != null && replica.getApplyDriver().canLendState() ? workerReplicas : loopReplicas).add(replica);
     }
 
     /** See {@link io.fencelog.replica.ReplicaOwner#offerToWorkers}. */
@@ -53,7 +53,7 @@ final class FollowerApplyQueue {
         long byteCount = replica.getUnappliedBytes();
         offeredBytes += byteCount;
         if (workers != null && (isLoopBusy || offeredBytes > workers.getHandOffBytes())) {
-            replica.lendState(workers);
+            replica.getApplyDriver().lendState(workers);
             queuedBytes += byteCount;
         }
     }
@@ -78,12 +78,12 @@ final class FollowerApplyQueue {
         boolean canApply = false;
         for (int remaining = loopReplicas.size(); remaining > 0; remaining--) {
             Replica replica = loopReplicas.remove();
-            canApply |= !replica.isLeading() && replica.applyEntries(isOver);
+            canApply |= !replica.isLeading() && replica.getApplyDriver().applyEntries(isOver);
             addIfUnfinished(replica);
             // Like its leader, a follower that replies wait for applies one entry per iteration at least.
             if (remaining > 1
                     && isOver.getAsBoolean()
-                    && !loopReplicas.element().isAwaitedForResults()) {
+                    && !loopReplicas.element().getApplyDriver().isAwaitedForResults()) {
                 return true;
             }
         }
@@ -95,8 +95,8 @@ final class FollowerApplyQueue {
         if (workers != null) {
             for (int remaining = workerReplicas.size(); remaining > 0; remaining--) {
                 Replica replica = workerReplicas.remove();
-                if (replica.canLendState()) {
-                    replica.lendState(workers);
+                if (replica.getApplyDriver().canLendState()) {
+                    replica.getApplyDriver().lendState(workers);
                 }
                 addIfUnfinished(replica);
             }
@@ -120,11 +120,11 @@ final class FollowerApplyQueue {
     private List<RankedReplica> selectAwaited(Predicate<Replica> isPreferredFollower) {
         List<RankedReplica> awaited = new ArrayList<>();
         for (Replica replica : loopReplicas) {
-            if (replica.isAwaitedAsLeader()) {
+            if (replica.getApplyDriver().isAwaitedAsLeader()) {
                 awaited.add(new RankedReplica(replica, 0));
             } else if (isPreferredFollower.test(replica)) {
                 awaited.add(new RankedReplica(replica, replica.getUnappliedBytes()));
-            } else if (replica.isAwaitedForResults()) {
+            } else if (replica.getApplyDriver().isAwaitedForResults()) {
                 awaited.add(new RankedReplica(replica, SUBSTITUTE_COST_FACTOR * replica.getUnappliedBytes()));
             }
         }
@@ -138,7 +138,7 @@ final class FollowerApplyQueue {
             Replica replica = ranked.replica();
             boolean canApply = true;
             while (canApply && !leaderSlice.isOver()) {
-                canApply = replica.applyEntries(leaderSlice::isOver);
+                canApply = replica.getApplyDriver().applyEntries(leaderSlice::isOver);
             }
             if (canApply) {
                 return true;
@@ -148,7 +148,7 @@ final class FollowerApplyQueue {
     }
 
     private void addIfUnfinished(Replica replica) {
-        if (!replica.tryEndApplyRequest()) {
+        if (!replica.getApplyDriver().tryEndApplyRequest()) {
             add(replica);
         }
     }

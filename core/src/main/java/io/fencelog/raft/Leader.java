@@ -103,18 +103,22 @@ public final class Leader implements Role, Leadership {
     }
 
     /**
-     * Lets the voters that keep up commit what this replica has fsynced, once a majority has. Returns their IDs. Returns none, and sends nothing,
-     * if they are too few, or if a membership change is due or uncommitted.
+     * Lets the voters that keep up commit what this replica has fsynced, once a majority has. Returns those that learn of it without this
+     * leader. Returns none, and sends nothing, if they are too few, or if a membership change is due or uncommitted.
      */
     public List<Integer> delegateCommit() {
         List<Integer> followerIds = new ArrayList<>(voters.length);
         int requiredCount = log.getMembership().getMajority();
+        int nearCount = 0;
+        double majorityRoundTripMillis =
+                (double) -getMajorityValue(0, follower -> -(long) getMinRoundTripMillis(follower));
         for (Progress voter : voters) {
             if (voter == null) {
                 requiredCount--;
             } else if (voter.getCountedIndex() >= Math.max(fenceIndex, caughtUpIndex.getIndex())
                     && context.getPeers().isAlive(voter.nodeId)) {
-                followerIds.add(voter.nodeId);
+                boolean isNear = DelegatedCommit.isInRegion(getMinRoundTripMillis(voter), majorityRoundTripMillis);
+                followerIds.add(isNear ? nearCount++ : followerIds.size(), voter.nodeId);
             }
         }
         if (context.getNowMillis() < nextDelegationMillis
@@ -123,10 +127,16 @@ public final class Leader implements Role, Leadership {
             return List.of();
         }
         delegatedIndex = log.getDurableIndex();
-        RaftMessage request = new RaftMessage.CommitRequest(
-                context.shard(), context.getTerm(), context.bootId(), delegatedIndex, requiredCount, followerIds);
+        RaftMessage.CommitRequest request = new RaftMessage.CommitRequest(
+                context.shard(),
+                context.getTerm(),
+                context.bootId(),
+                delegatedIndex,
+                requiredCount,
+                nearCount,
+                followerIds);
         followerIds.forEach(nodeId -> context.send(nodeId, request));
-        return followerIds;
+        return request.hasSpareFollowers() ? followerIds.subList(nearCount, followerIds.size()) : followerIds;
     }
 
     /** Returns the index through which followers may commit without this leader, or 0. */
@@ -150,6 +160,11 @@ public final class Leader implements Role, Leadership {
     /** See {@link ShardContext#getMajorityRoundTripMillis}. */
     public long getMajorityRoundTripMillis() {
         return context.getMajorityRoundTripMillis();
+    }
+
+    /** Returns the round trip within which a majority answers without congestion. It counts failed voters too. */
+    public long getMajorityBaseRoundTripMillis() {
+        return -getMajorityValue(0, follower -> -(long) context.getPeers().getBaseRoundTripMillis(follower.nodeId));
     }
 
     public long getConfirmedReadRound() {
@@ -362,6 +377,10 @@ public final class Leader implements Role, Leadership {
             transferTarget = null;
             nextTransferMillis += nowMillis - transferDeadlineMillis;
         }
+    }
+
+    private double getMinRoundTripMillis(Progress follower) {
+        return context.getPeers().getMinRoundTripMillis(follower.nodeId);
     }
 
     private void confirmReadRound() {

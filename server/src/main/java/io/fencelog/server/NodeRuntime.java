@@ -274,11 +274,13 @@ final class NodeRuntime implements NodeService {
         long startNanos = System.nanoTime();
         publishStatus();
         long delayMillis = TimeUnit.NANOSECONDS.toMillis(STATUS_DELAY_FACTOR * (System.nanoTime() - startNanos));
+        // A status delays every request behind it.
+        long minDelayMillis = driver.isLoaded() ? MAX_STATUS_INTERVAL_MILLIS : MIN_STATUS_INTERVAL_MILLIS;
         long maxDelayMillis = (long) MAX_STATUS_INTERVAL_MILLIS
                 * ReplicaSet.computeSweepFactor(driver.getNode().getReplicas().size());
         loop.schedule(
                 () -> loop.runGuarded(this::repeatStatus),
-                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(maxDelayMillis, delayMillis)),
+                Math.max(minDelayMillis, Math.min(maxDelayMillis, delayMillis)),
                 TimeUnit.MILLISECONDS);
     }
 
