@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A keyed append names its sender](keyed-sender.md)
 - [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
+- [A stronger compression of entries](record-differences.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
 - [Fewer bytes per key](key-writes.md)
@@ -127,6 +128,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Client batching and the in-flight window](client-batching.md)
 - [The client's backlog](client-backlog.md)
 - [The client refuses an overload](client-overload.md)
+- [Stalled shards: their backlog, and their neighbors](stalled-shards.md)
+- [Fewer packets from a client](client-packets.md)
 - [The I/O threads of a transport, and batches of keyed calls](client-threads.md)
 - [Threads for the client's callbacks](client-callbacks.md)
 - [Client failover](client-failover.md)
@@ -157,12 +160,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [Two filters per replica instead of one per run](key-filters.md)
 - [The slowest commits at peak](tail-latency.md)
 - [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
+- [HTTP, lookups and hot accounts against 0.5.0](paths-against-0.5.0.md)
 - [Scale](scale.md)
 - [Catch-up and restarts on eight cores](eight-cores.md)
 - [Release 0.4.0 on separate machines](separate-machines.md)
 - [The regression at peak](peak-regression.md)
 - [Stalls after the redesign](stalls-after-the-redesign.md)
-- [Measurements of 0.3.0 and 0.4.0](earlier-measurements.md)
+- [Measurements of 0.3.0, 0.4.0 and 1e01aa45](earlier-measurements.md)
 - [0.5.0 in development against 0.4.0](redesign-measurements.md)
 - [Release measurements](release-measurements.md)
 - [What the fixes of 0.5.0 cost at peak](cost-of-correctness-fixes.md)

@@ -2,6 +2,7 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.RecordLink;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.node.generation.GenerationPlanner;
 import io.fencelog.protocol.CatchUpMessage;
@@ -11,8 +12,10 @@ import io.fencelog.protocol.ChunkRequest.FetchSnapshot;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Health;
 import io.fencelog.protocol.PeerMessage;
+import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.StateDigest;
 import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.storage.disk.MemoryDisk;
@@ -451,6 +454,39 @@ class DivergenceScenarioTest extends Scenario {
     }
 
     @Test
+    void leaderWithAReplayMismatchServesNoStatement() {
+        storeWrongResultAndStartBareMajority();
+        ActiveFault restriction = restrictCandidates(List.of(3));
+        crashNodes(List.of(1, 2));
+        startNodes(List.of(1, 2));
+        simulation.waitUntil("node-3-serves", () -> getReplica(3).isServing());
+
+        assertThat(awaitReply(sendCall(3, createRecordRead(getEndOffset() - 3))))
+                .isInstanceOf(Reply.Failure.class);
+        restriction.heal();
+        startDefaultCluster();
+    }
+
+    @Test
+    void statementWaitsForAMajoritysResultsOfItsOwnRecordsOnly() {
+        commitPayments(2);
+        events.runFor(1000);
+        long newOffset = getEndOffset();
+        ActiveFault loss = network.dropPackets(packet -> packet.message() instanceof RaftMessage.ResultReport);
+        CompletableFuture<Reply> append = sendAppend(1, 1);
+        simulation.waitUntil("append-applied", () -> getReplica(1).getState().getEndOffset() > newOffset);
+
+        CompletableFuture<Reply> oldRecord = sendCall(1, createRecordRead(newOffset - 1));
+        CompletableFuture<Reply> newRecord = sendCall(1, createRecordRead(newOffset));
+        events.runFor(500);
+
+        assertThat(oldRecord.getNow(null)).isInstanceOf(Reply.Value.class);
+        assertThat(List.of(append, newRecord)).noneMatch(CompletableFuture::isDone);
+        loss.heal();
+        assertThat(awaitReply(newRecord)).isInstanceOf(Reply.Value.class);
+    }
+
+    @Test
     void undecidedReplayMismatchOutlivesASnapshotAndARestart() {
         storeWrongResultAndStartBareMajority();
         getReplica(3).saveSnapshot();
@@ -485,6 +521,38 @@ class DivergenceScenarioTest extends Scenario {
                         Reply.Failure.class,
                         failure -> assertThat(failure.message()).contains("no majority decides"));
         assertThat(getStatus(1).problems()).anyMatch(problem -> problem.contains("have different states"));
+        wipeNodes(List.of(2));
+    }
+
+    @Test
+    void outvotedReplicaMakesNoTieWithADonorAndItsCopy() {
+        startCluster(Profile.createFixed(1).withNodes(3, 3));
+        Map<Integer, PeerMessage.HashReport> reportsBySender = new TreeMap<>();
+        ActiveFault silence = network.dropPackets(packet -> {
+            if (packet.message() instanceof PeerMessage.HashReport report && packet.receiverId() == 2) {
+                reportsBySender.put(packet.senderId(), report);
+                return true;
+            }
+            return false;
+        });
+        DivergentMachine.injectError(getReplica(2), 1);
+        writeAndCompareHashes();
+        Map<Integer, PeerMessage.HashReport> lateReports = new TreeMap<>(reportsBySender);
+        ActiveFault partition = network.partitionNodes(List.of(3));
+        commitPayments(300);
+        trimBefore(getEndOffset());
+        commitPayments(100);
+        events.runFor(2000);
+        // Node 2 halts only now, so it also votes on the check that node 3 applies after the snapshot.
+        lateReports.forEach(cluster.getNode(2).getProcess().getNode()::onPeerMessage);
+        events.runFor(500);
+        silence.heal();
+        partition.heal();
+        events.runFor(5000);
+
+        assertThat(findHaltedNodeIds()).containsExactly(2);
+        assertThat(List.of(1, 3)).noneMatch(nodeId -> getReplica(nodeId).isTied());
+        commitPayments(1);
         wipeNodes(List.of(2));
     }
 
@@ -569,6 +637,10 @@ class DivergenceScenarioTest extends Scenario {
         recipientIds.forEach(nodeId -> DivergentMachine.injectError(getReplica(nodeId), 1));
         writeAndCompareHashes();
         return silence;
+    }
+
+    private static Request createRecordRead(long offset) {
+        return Request.ReadRecords.of(List.of(offset), RecordLink.PRIMARY, 1, 0);
     }
 
     private void commitWrongResult() {
