@@ -24,8 +24,10 @@ class DeposedLeaderScenarioTest extends Scenario {
         commitPayments(1);
         network.dropPackets(packet -> packet.isBetweenNodes() && packet.hasEndpoint(1));
 
-        CompletableFuture<Reply> reply = sendCall(1, new Request.Read(getEndOffset() - 1, 1000, 1 << 20, 50, 0));
-        var unused = sendAppend(1, 1);
+        // Both arrive in one loop iteration, so the entry exists when the poll becomes due.
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        getReplica(1).serve(new Request.Read(getEndOffset() - 1, 1000, 1 << 20, 50, 0), reply::complete);
+        getReplica(1).serve(createAppend(1), unused -> {});
 
         assertThat(awaitReply(reply)).isInstanceOf(Reply.Failure.class);
     }
