@@ -2,8 +2,12 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
+import io.fencelog.replica.state.EntryBuilder;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,10 +28,12 @@ class DeposedLeaderScenarioTest extends Scenario {
         commitPayments(1);
         network.dropPackets(packet -> packet.isBetweenNodes() && packet.hasEndpoint(1));
 
-        // Both arrive in one loop iteration, so the entry exists when the poll becomes due.
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         getReplica(1).serve(new Request.Read(getEndOffset() - 1, 1000, 1 << 20, 50, 0), reply::complete);
-        getReplica(1).serve(createAppend(1), unused -> {});
+        // A queued command would become an entry only after the poll had started its own round.
+        Objects.requireNonNull(getReplica(1).getRaft().getLeader())
+                .propose(EntryBuilder.encode(
+                        getReplica(1).getState().getTimestampMillis(), List.of(new Command.RaiseVersion(1, 1))));
 
         assertThat(awaitReply(reply)).isInstanceOf(Reply.Failure.class);
     }
