@@ -3,8 +3,11 @@ package io.fencelog.cli;
 import static io.fencelog.cli.BackupCommandsTest.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.harness.cluster.ClusterSpec;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.server.config.ConfigFile;
+import io.fencelog.server.config.Endpoints;
+import io.fencelog.server.config.NodeConfig;
 import io.fencelog.testkit.EmbeddedCluster;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -119,7 +122,19 @@ class FollowCommandsTest {
                         line -> assertThat(line).contains("first"),
                         line -> assertThat(line).contains("second"),
                         line -> assertThat(line).contains("third"));
+        checkRestoreUnderAnotherName(location);
         checkDrill(location);
+    }
+
+    private void checkRestoreUnderAnotherName(String location) throws IOException {
+        int port = ClusterSpec.reserveBasePort(0);
+        NodeConfig node =
+                NodeConfig.of(1, new Endpoints("127.0.0.1", port, port + 1, port + 2), directory.resolve("restored"));
+        Path configFile = directory.resolve("restored.yaml");
+        ConfigFile.save(ClusterConfig.of("restored", 2, 1, "ledger", List.of(node)), configFile);
+
+        assertThat(runCommand(0, "restore --node 1 --config " + configFile + " --from " + location))
+                .contains("with 1 records");
     }
 
     /** Loses the cluster with a payment that the archive lacks, and follows docs/backup.md. */

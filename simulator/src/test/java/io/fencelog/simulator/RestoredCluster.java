@@ -18,6 +18,7 @@ import io.fencelog.protocol.KeyTimes;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.SessionId;
+import io.fencelog.protocol.Setting;
 import io.fencelog.protocol.TimeSource;
 import io.fencelog.replica.state.RecoveryStage;
 import io.fencelog.replica.state.ShardState;
@@ -121,7 +122,7 @@ final class RestoredCluster {
             }
             BackupChecker.checkEqual(
                     "restored-shard-closed", getState(shard).getRecoveryStage() == RecoveryStage.OPEN, false);
-            checkVerdicts(shard);
+            checkVerdicts(shard, expected.get(shard));
         }
         KeyScan.checkAllReplicas(simulation, original.cluster, this::findCommittedKeys);
         operator.reconcileKeys();
@@ -136,7 +137,7 @@ final class RestoredCluster {
     }
 
     /** Resolves the requests of the last record before the cut, and of the first after it with and without a key. */
-    private void checkVerdicts(int shard) {
+    private void checkVerdicts(int shard, ShardState stateAtCut) {
         RecordHistory history = original.cluster.getHistory(shard);
         BackupManifest.ShardCut cut = backup.getManifest().cuts().get(shard);
         if (cut.endOffset() > 0) {
@@ -148,25 +149,45 @@ final class RestoredCluster {
                     .filter(record -> MessageStream.of(record.requestId()).isEmpty()
                             && (record.idempotencyKey() != null) == isKeyed)
                     .findFirst()
-                    .ifPresent(
-                            record -> checkRefused(record, isKeyed ? ErrorCode.UNAVAILABLE : ErrorCode.HISTORY_LOST));
+                    .ifPresent(record -> checkLostRecord(record, stateAtCut));
         }
     }
 
-    private void checkRefused(LogRecord record, ErrorCode expectedCode) {
-        Reply reply = resolveRequest(record);
+    /** A key that needs a time must be refused for that, and its loss must then be reported to a call that has one. */
+    private void checkLostRecord(LogRecord record, ShardState stateAtCut) {
+        long createdAtMillis = record.createdAtMillis();
+        if (needsKeyTime(record, stateAtCut)) {
+            BackupChecker.checkEqual(
+                    "restored-key-time-required",
+                    ReplyChecker.isTimeRefusal(resolveRequest(record, createdAtMillis)),
+                    true);
+            createdAtMillis = record.timestampMillis();
+        }
+        Reply reply = resolveRequest(record, createdAtMillis);
         Object answer = reply instanceof Reply.Failure failure ? failure.code() : reply;
-        if (answer == ErrorCode.INVALID_REQUEST && record.createdAtMillis() == 0 && ReplyChecker.isTimeRefusal(reply)) {
-            return;
+        if (answer != ErrorCode.KEY_EXPIRED || !hasExpiredTime(record.requestId(), createdAtMillis)) {
+            BackupChecker.checkEqual(
+                    "restored-loss-reported",
+                    answer,
+                    record.idempotencyKey() == null ? ErrorCode.HISTORY_LOST : ErrorCode.UNAVAILABLE);
         }
-        if (answer != ErrorCode.KEY_EXPIRED || !hasExpiredTime(record)) {
-            BackupChecker.checkEqual("restored-loss-reported", answer, expectedCode);
-        }
+    }
+
+    private boolean needsKeyTime(LogRecord record, ShardState stateAtCut) {
+        RequestId id = record.requestId();
+        return record.idempotencyKey() != null
+                && record.createdAtMillis() == KeyTimes.NO_TIME
+                && !KeyId.of(SessionId.of(id), id.sequence()).hasTime()
+                && (backup.getManifest().metadata().getSetting(Setting.REQUIRE_KEY_TIME) != 0
+                        || stateAtCut
+                                .getKeys()
+                                .getTimes()
+                                .hasExpiredKeys(getState(id.shard()).getKeys().getHorizonMillis()));
     }
 
     private void checkCommitted(int shard, LogRecord record) {
         RequestId id = record.requestId();
-        Reply reply = resolveRequest(record);
+        Reply reply = resolveRequest(record, record.createdAtMillis());
         if (reply instanceof Reply.Failure failure) {
             if (failure.code() != ErrorCode.KEY_EXPIRED || !isExpired(id)) {
                 throw new Violation("verdict-true", "requestId=" + id + " was answered " + failure);
@@ -180,12 +201,11 @@ final class RestoredCluster {
         }
     }
 
-    private boolean hasExpiredTime(LogRecord record) {
-        RequestId id = record.requestId();
+    private boolean hasExpiredTime(RequestId id, long createdAtMillis) {
         long horizonMillis = getState(id.shard()).getKeys().getHorizonMillis();
         return KeyId.isKeyEpoch(id.epoch())
                 && (KeyId.of(SessionId.of(id), id.sequence()).isExpired(horizonMillis)
-                        || KeyTimes.isExpired(record.createdAtMillis(), horizonMillis));
+                        || KeyTimes.isExpired(createdAtMillis, horizonMillis));
     }
 
     private boolean isExpired(RequestId id) {
@@ -198,7 +218,7 @@ final class RestoredCluster {
                                 getState(id.shard()).getKeys().getHorizonMillis());
     }
 
-    private Reply resolveRequest(LogRecord record) {
+    private Reply resolveRequest(LogRecord record, long createdAtMillis) {
         RequestId id = record.requestId();
         ClientProcess client = new ClientProcess(simulation.context, simulation.cluster, ClientOptions.DEFAULT);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
@@ -206,8 +226,7 @@ final class RestoredCluster {
                 id.shard(),
                 record.idempotencyKey() == null
                         ? new Command.Resolve(SessionId.of(id), id.sequence(), 1)
-                        : new IdempotencyKey(record.key(), record.idempotencyKey(), record.createdAtMillis())
-                                .createResolve(),
+                        : new IdempotencyKey(record.key(), record.idempotencyKey(), createdAtMillis).createResolve(),
                 reply::complete);
         simulation.pollUntil("call-answered", reply::isDone);
         client.kill();
