@@ -56,6 +56,7 @@ public record ReplicaStatus(
                 commitIndex,
                 log,
                 voters,
-                role == ReplicaRole.LEADER && !hasLoggedGeneration(Generation.of(term)));
+                role == ReplicaRole.LEADER && !hasLoggedGeneration(Generation.of(term)),
+                role != ReplicaRole.RECOVERING);
     }
 }

@@ -71,7 +71,8 @@ public final class UnsafeRecovery implements AutoCloseable {
                     log.entries.getCommitIndex(),
                     log.entries.getStatus(log.stored),
                     log.entries.getMembership().voters(),
-                    log.isOpening(nodeId)));
+                    log.isOpening(nodeId),
+                    false));
         }
         return survivors;
     }

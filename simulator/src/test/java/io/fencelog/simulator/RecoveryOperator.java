@@ -149,6 +149,10 @@ final class RecoveryOperator {
         return cluster.getNodes().stream().filter(SimulatedNode::isRunning).toList();
     }
 
+    Set<Integer> findShardsWithoutTrustedMajority() {
+        return surveyNodes(Access.ONLINE, getRunningNodes()).findShardsWithoutTrustedMajority();
+    }
+
     private GenerationPlanner surveyNodes(Access access, List<SimulatedNode> nodes) {
         List<Survivor> survivors = new ArrayList<>();
         List<Long> nodeWallMillis = new ArrayList<>();

@@ -1,6 +1,7 @@
 package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.Membership;
@@ -26,10 +27,7 @@ class VoterSwapScenarioTest extends Scenario {
     @ParameterizedTest
     @ValueSource(ints = {1, 5})
     void shardSurvivesTheLossOfTheZoneOfBothNodes(int neighborId) {
-        simulation.waitUntil(
-                "swap-stored",
-                () -> getLog(3).getMembership().isSwapping()
-                        && getLog(4).getMembership().isSwapping());
+        waitUntilSwapIsStored();
 
         crashNodes(List.of(2, 6, neighborId));
 
@@ -52,17 +50,59 @@ class VoterSwapScenarioTest extends Scenario {
 
     @Test
     void swapEndsBeforeACommonVoterLeaves() {
+        placeBothNodesInsteadOfNode3();
+        simulation.pollUntil(
+                "voter-removed",
+                () -> !cluster.getLog(SHARD).getMembership().voters().contains(3));
+
+        assertThat(listMemberships().stream().dropWhile(membership -> !membership.isSwapping()))
+                .extracting(Membership::voters, Membership::learners, Membership::isSwapping)
+                .containsExactly(
+                        tuple(List.of(1, 3, 4, 5, 2, 6), List.of(), true),
+                        tuple(List.of(1, 3, 4, 5, 6), List.of(), false),
+                        tuple(List.of(1, 3, 4, 5, 6), List.of(2), false),
+                        tuple(List.of(1, 4, 5, 6, 3, 2), List.of(), true),
+                        tuple(List.of(1, 4, 5, 6, 2), List.of(), false));
+    }
+
+    @Test
+    void shardSurvivesTheLossOfTheZoneOnceBothNodesArePlaced() {
+        placeBothNodesInsteadOfNode3();
+        simulation.waitUntil("swap-ends", () -> !getLog(1).getMembership().isSwapping());
+
+        crashNodes(List.of(2, 6, 5));
+
+        simulation.checkWritesResume();
+    }
+
+    @Test
+    void commonVotersNeedNoRecoveryUnlessOneRestarts() {
+        waitUntilSwapIsStored();
+        RecoveryOperator operator = new RecoveryOperator(simulation);
+
+        crashNodes(List.of(2, 6, 5));
+        assertThat(operator.findShardsWithoutTrustedMajority()).doesNotContain(SHARD);
+
+        crashNodes(List.of(4));
+        startNodes(List.of(4));
+        events.runFor(5000);
+        assertThat(getReplica(4).getRaft().isRecovering()).isTrue();
+        assertThat(operator.findShardsWithoutTrustedMajority()).contains(SHARD);
+    }
+
+    private void waitUntilSwapIsStored() {
+        simulation.waitUntil(
+                "swap-stored",
+                () -> getLog(3).getMembership().isSwapping()
+                        && getLog(4).getMembership().isSwapping());
+    }
+
+    private void placeBothNodesInsteadOfNode3() {
         simulation.operator.sendChange(new MetadataChange.ChangeNodes(
                 cluster.getMetadata().version(), List.of(SimulatedCluster.createNodeInfo(2)), List.of(3)));
         simulation.waitUntil(
                 "drain-cancelled",
                 () -> cluster.getMetadata().getPlacement(SHARD).contains(2));
-
-        simulation.pollUntil(
-                "voter-removed",
-                () -> !cluster.getLog(SHARD).getMembership().voters().contains(3));
-
-        assertThat(listMemberships()).extracting(Membership::isSwapping).endsWith(true, false, false);
     }
 
     private List<Membership> listMemberships() {

@@ -191,7 +191,18 @@ public final class GenerationPlanner {
     /** A shard that is still opening may wait for replicas that have failed since, so it can be recovered again. */
     private boolean hasTrustedMajority(int shard, Predicate<Integer> isAssumedTrusted) {
         return getSurvivors(shard).stream().noneMatch(Survivor::opening)
-                && hasMajority(shard, survivor -> survivor.log().trusted(), isAssumedTrusted);
+                && (hasMajority(shard, survivor -> survivor.log().trusted(), isAssumedTrusted)
+                        || hasRecoveredQuorum(shard));
+    }
+
+    /** The common voters of a swap can end it, but one that has restarted recovers only with a majority of all voters. */
+    private boolean hasRecoveredQuorum(int shard) {
+        List<Integer> recoveredIds = getSurvivors(shard).stream()
+                .filter(survivor -> survivor.recovered() && survivor.log().trusted())
+                .map(Survivor::nodeId)
+                .toList();
+        return !recoveredIds.isEmpty()
+                && findMostComplete(shard).getMembership().isQuorum(recoveredIds::contains);
     }
 
     private boolean hasMajority(int shard, Predicate<Survivor> qualifies, Predicate<Integer> isAssumedToQualify) {

@@ -44,11 +44,12 @@ final class VoterChanges {
         if (current.isSwapping()) {
             // The quorums without one of the common voters would not all overlap with those of the swap.
             List<Integer> swappedIds = voters.subList(voters.size() - 2, voters.size());
-            return target.containsAll(swappedIds)
-                    ? new Membership(metadata.version(), voters, current.learners())
-                    : removeVoter(swappedIds).orElse(null);
+            // If both are placed, one leaves and swaps in again: without the flag, the common voters would be no
+            // quorum.
+            return removeVoter(target.containsAll(swappedIds) ? swappedIds : selectUnplaced(swappedIds))
+                    .orElse(null);
         }
-        return removeVoter(voters.size() > target.size() ? voters : List.of())
+        return removeVoter(voters.size() > target.size() ? selectUnplaced(voters) : List.of())
                 .or(() -> current.learners().stream()
                         .filter(this::canPromote)
                         .findFirst()
@@ -104,11 +105,15 @@ final class VoterChanges {
      */
     private Optional<Membership> removeVoter(List<Integer> candidateIds) {
         return candidateIds.stream()
-                .filter(nodeId -> nodeId != localNodeId && !target.contains(nodeId))
+                .filter(nodeId -> nodeId != localNodeId)
                 .map(nodeId -> copyWithout(current.voters(), nodeId))
                 .filter(leader::hasCompleteMajority)
                 .findFirst()
                 .map(voters -> new Membership(metadata.version(), voters, current.learners()));
+    }
+
+    private List<Integer> selectUnplaced(List<Integer> nodeIds) {
+        return nodeIds.stream().filter(nodeId -> !target.contains(nodeId)).toList();
     }
 
     private static List<Integer> copyWithout(List<Integer> nodeIds, int omittedId) {

@@ -94,6 +94,6 @@ class KeptPrefixTest {
     private static Survivor createSurvivor(int nodeId, long commitIndex, LogRun... runs) {
         LogRun last = runs[runs.length - 1];
         LogStatus log = new LogStatus(true, last.term(), last.lastIndex(), List.of(runs));
-        return new Survivor(nodeId, 0, last.term(), commitIndex, log, last.voters(), false);
+        return new Survivor(nodeId, 0, last.term(), commitIndex, log, last.voters(), false, false);
     }
 }
