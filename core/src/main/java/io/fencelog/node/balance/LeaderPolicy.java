@@ -154,6 +154,14 @@ public final class LeaderPolicy {
         return false;
     }
 
+    /** Returns whether the peer {@code nodeId} is unhealthy, or its event loop is much slower than this node's, as with cold code. */
+    public boolean isLaggingPeer(int nodeId) {
+        return nodeId != localNodeId
+                && (!peers.getHealth(nodeId).isReliable()
+                        || AppendDelay.of(peers.getLoad(nodeId))
+                                .hasMuchSlowerLoopThan(AppendDelay.of(getLoadReport()), false));
+    }
+
     /** A cold node, or a zone that cannot lead every shard, stops gaining leaders before it has to hand them over again. */
     private boolean hasHeadroom(LoadReport targetLoad, int shard) {
         return targetLoad.acceptsShard(shard)

@@ -14,12 +14,10 @@ import io.fencelog.raft.Leadership;
 import io.fencelog.replica.Replica;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,17 +31,13 @@ public final class MembershipReconciler {
     /** An unplaced replica probes once per round of {@link #probeUnplacedReplicas}. */
     private static final int PROBE_TIMEOUT_ROUNDS = 5;
 
-    private static final int MIN_MOVING_SHARDS = 2;
-
-    /** A move takes about a second however small its shard is, so a node with many shards moves more of them at once. */
-    private static final int LED_SHARDS_PER_MOVE = 8;
-
     private final int localNodeId;
     private final MetadataStore metadataStore;
     private final ReplicaSet replicas;
     private final PeerTable peers;
     private final Storage storage;
     private final LeaderPolicy leaderPolicy;
+    private final MovePacer pacer;
     private final Map<PeerReplica, Long> lastProbeRounds = new HashMap<>();
     private long probeRound;
 
@@ -56,11 +50,12 @@ public final class MembershipReconciler {
         this.peers = peers;
         storage = context.storage();
         this.leaderPolicy = leaderPolicy;
+        pacer = new MovePacer(context, peers, leaderPolicy);
     }
 
     public void reconcile() {
         ClusterMetadata metadata = metadataStore.getMetadata();
-        Set<Integer> admittedShards = selectAdmittedShards(metadata);
+        pacer.admitShards(metadata);
         for (Replica replica : replicas.getAll()) {
             Leadership leader = replica.findLeadership();
             Membership current = replica.getMembership();
@@ -73,17 +68,14 @@ public final class MembershipReconciler {
             }
 
             List<Integer> target = metadata.getPlacement(replica.getShard());
-            List<Integer> learners = new ArrayList<>(target);
-            if (isMoving(replica, target) && !admittedShards.contains(replica.getShard())) {
-                learners.retainAll(current.learners());
-            }
+            List<Integer> learners = new ArrayList<>(pacer.selectMembers(replica, target));
             learners.addAll(findUnplacedDonors(replica, metadata));
             learners.removeAll(current.voters());
             Membership next = Set.copyOf(learners).equals(Set.copyOf(current.learners()))
                     ? new VoterChanges(localNodeId, peers, metadata, replica, leader).findNextMembership()
                     : new Membership(metadata.version(), current.voters(), learners, current.isSwapping());
             if (next != null) {
-                if (leader.tryEndDelegation()) {
+                if (!pacer.defersPromotion(replica, next) && leader.tryEndDelegation()) {
                     LOG.info(
                             "shard={}: changing membership to voters={} learners={} isSwapping={}",
                             replica.getShard(),
@@ -93,41 +85,24 @@ public final class MembershipReconciler {
                     leader.changeMembership(next);
                 }
             } else if (!target.contains(localNodeId) || !current.voters().contains(localNodeId)) {
-                leaderPolicy.transferAway(replica, true);
+                leaveShard(replica, target);
             }
         }
     }
 
     /**
-     * Returns the few moving shards that may add learners, those with the fewest live voters first. A learner gets every new entry
-     * while it copies, so moving all shards at once could double what this node sends, and would finish none early.
+     * An unplaced leader hands over to a warm node as soon as there is one. It waits with a cold one until the shard needs its removal,
+     * by when that node has followed for the whole move.
      */
-    private Set<Integer> selectAdmittedShards(ClusterMetadata metadata) {
-        List<Replica> led =
-                replicas.getAll().stream().filter(Replica::isLeading).toList();
-        return led.stream()
-                .filter(replica -> isMoving(replica, metadata.getPlacement(replica.getShard())))
-                .sorted(Comparator.<Replica, Boolean>comparing(replica -> !canMoveProceed(replica, metadata))
-                        .thenComparingInt(Replica::countLiveOtherVoters)
-                        .thenComparing(
-                                replica -> replica.getMembership().learners().isEmpty()))
-                .limit(Math.max(MIN_MOVING_SHARDS, led.size() / LED_SHARDS_PER_MOVE))
-                .map(Replica::getShard)
-                .collect(Collectors.toSet());
-    }
-
-    /** A shard with fewer voters than its placement is recovering, and waits for no other. */
-    private static boolean isMoving(Replica replica, List<Integer> target) {
-        List<Integer> voters = replica.getMembership().voters();
-        return voters.size() >= target.size() && !voters.containsAll(target);
-    }
-
-    private boolean canMoveProceed(Replica replica, ClusterMetadata metadata) {
-        return replica.isHistoryComplete()
-                && metadata.getPlacement(replica.getShard()).stream()
-                        .anyMatch(nodeId -> !replica.getMembership().voters().contains(nodeId)
-                                && peers.isAlive(nodeId)
-                                && !peers.isOutOfSpace(nodeId));
+    private void leaveShard(Replica replica, List<Integer> target) {
+        Membership current = replica.getMembership();
+        List<Integer> voters = current.voters();
+        boolean isRemovalDue = !voters.contains(localNodeId)
+                || !MovePacer.isMoving(replica, target)
+                || (current.isSwapping()
+                        ? voters.indexOf(localNodeId) >= voters.size() - 2
+                        : voters.size() > target.size());
+        leaderPolicy.transferAway(replica, isRemovalDue);
     }
 
     /** Asks whether the replicas that are no longer placed here have left their shards, as no leader tells them. */
