@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -144,18 +145,34 @@ final class BackupCommand {
     void listBackups(
             @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
             @Mixin StoreOptions stores,
-            @Mixin Output output)
+            @Mixin Output output,
+            @Option(
+                            names = "--last",
+                            paramLabel = "N",
+                            description =
+                                    "Lists only the latest N backups and no size, which is fast in an old archive.")
+                    @Nullable
+                    Integer lastCount)
             throws IOException {
+        if (lastCount != null && lastCount < 1) {
+            throw new UsageException("--last=" + lastCount + " must be at least 1");
+        }
         try (ObjectStore store = stores.openStore(location)) {
-            printBackups(BackupDirectory.open(store), output);
+            printBackups(
+                    lastCount == null ? BackupDirectory.open(store) : BackupDirectory.openManifests(store),
+                    lastCount,
+                    output);
         }
     }
 
-    private static void printBackups(BackupDirectory directory, Output output) throws IOException {
+    private static void printBackups(BackupDirectory directory, @Nullable Integer lastCount, Output output)
+            throws IOException {
         List<BackupSummary> summaries = new ArrayList<>();
         List<String> lines =
                 new ArrayList<>(List.of(ROW.formatted("BACKUP", "TIME", "GENERATION", "RECORDS", "ARCHIVED")));
-        for (long number : directory.getBackupNumbers()) {
+        List<Long> numbers = directory.getBackupNumbers();
+        for (long number :
+                numbers.subList(lastCount == null ? 0 : Math.max(0, numbers.size() - lastCount), numbers.size())) {
             BackupSummary summary = BackupSummary.of(directory.readBackup(number));
             summaries.add(summary);
             lines.add(ROW.formatted(
@@ -165,16 +182,14 @@ final class BackupCommand {
                     summary.recordCount(),
                     summary.archivedRecordCount()));
         }
-        lines.add("%,d bytes in all; consumer=%s".formatted(directory.getTotalBytes(), directory.getConsumerName()));
-        output.printResult(
-                Map.of(
-                        "backups",
-                        summaries,
-                        "bytes",
-                        directory.getTotalBytes(),
-                        "consumer",
-                        directory.getConsumerName()),
-                String.join("\n", lines));
+        Map<String, Object> fields =
+                new TreeMap<>(Map.of("backups", summaries, "consumer", directory.getConsumerName()));
+        if (lastCount == null) {
+            fields.put("bytes", directory.getTotalBytes());
+            lines.add(
+                    "%,d bytes in all; consumer=%s".formatted(directory.getTotalBytes(), directory.getConsumerName()));
+        }
+        output.printResult(fields, String.join("\n", lines));
     }
 
     @Command(
@@ -189,17 +204,25 @@ final class BackupCommand {
                             paramLabel = "FILE",
                             description = "The cluster's stateMachineJar, if it has one.")
                     @Nullable
-                    Path stateMachineJar)
+                    Path stateMachineJar,
+            @Option(names = "--shard", paramLabel = "S", description = "Verifies only this shard.") @Nullable
+                    Integer shard,
+            @Option(
+                            names = "--skip-old-records",
+                            description =
+                                    "Checks the files of records that no kept backup restores only by their names.")
+                    boolean skipsOldRecords)
             throws IOException {
         try (ObjectStore store = stores.openStore(location)) {
-            return verifyDirectory(BackupDirectory.open(store), stateMachineJar, output);
+            return verifyDirectory(BackupDirectory.openShard(store, shard), stateMachineJar, skipsOldRecords, output);
         }
     }
 
-    private static int verifyDirectory(BackupDirectory directory, @Nullable Path stateMachineJar, Output output)
+    private static int verifyDirectory(
+            BackupDirectory directory, @Nullable Path stateMachineJar, boolean skipsOldRecords, Output output)
             throws IOException {
         BackupInventory inventory = new BackupInventory(directory);
-        long totalBytes = directory.getTotalBytes();
+        long totalBytes = directory.getTotalBytes() - (skipsOldRecords ? directory.getOldRecordBytes() : 0);
         AtomicLong verifiedBytes = new AtomicLong();
         List<String> damage = ProgressPrinter.runWithProgress(
                 () -> "verified %,d of %,d MB"
@@ -216,7 +239,8 @@ final class BackupCommand {
                                                 .metadata()
                                                 .stateMachine(),
                                         stateMachineJar),
-                                verifiedBytes::addAndGet));
+                                verifiedBytes::addAndGet,
+                                !skipsOldRecords));
         List<String> problems = addMissedRecords(damage, inventory);
         int backupCount = directory.getBackupNumbers().size();
         output.printResult(
@@ -255,7 +279,7 @@ final class BackupCommand {
             throws IOException {
         try (ObjectStore store = stores.openStore(location)) {
             printRecords(
-                    selection.readBackup(store),
+                    selection.readBackup(store, shard),
                     shard,
                     fromOffset,
                     Objects.requireNonNullElse(limit, Long.MAX_VALUE),

@@ -16,8 +16,8 @@ final class BackupNumberOption {
     @Nullable
     Long number;
 
-    Backup readBackup(ObjectStore store) throws IOException {
-        BackupDirectory backups = BackupDirectory.open(store);
+    Backup readBackup(ObjectStore store, int shard) throws IOException {
+        BackupDirectory backups = BackupDirectory.openShard(store, shard);
         return number == null ? backups.readLatestBackup() : backups.readBackup(number);
     }
 

@@ -107,6 +107,10 @@ class FollowCommandsTest {
                 .contains("Pruned 0 backups and 0 records");
         assertThat(runCommand(0, "backup prune --keep 1ms " + location)).doesNotContain("Pruned 0 backups");
         assertThat(runCommand(0, "backup verify " + location)).contains("No damage");
+        assertThat(runCommand(0, "backup verify --shard 1 --skip-old-records " + location))
+                .contains("No damage");
+        assertThat(runCommand(2, "backup verify --shard 2 " + location)).contains("shard");
+        assertThat(runCommand(0, "backup list --last 1 " + location).lines()).hasSize(2);
         assertThat(runCommand(1, "backup read --shard 1 --backup 1 " + location))
                 .contains("were pruned");
         killFollowers();

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds trimmed records by the names of the files alone, in bounded memory. It reads no manifest: a trimmed record is committed,
- * and the caller asks the shard which generations it has kept. Its methods block. Thread-safe.
+ * and the caller asks the shard which generations it has kept. Its methods block. Different shards may be read concurrently.
  */
 final class ArchiveReader {
     private static final int MAX_LISTINGS = 64;
+    private static final int MAX_INDEXES = 96;
     private static final int MAX_PAGE_BYTES = 1 << 20;
 
     /** The cluster's own archive, and then those of the clusters from which it was restored. */
@@ -34,6 +36,11 @@ final class ArchiveReader {
 
     /** The most recently used is first. */
     private final Deque<ArchiveListing> listings = new ArrayDeque<>();
+
+    /** The least recently used is first. */
+    private final Map<IndexKey, ArchiveIndex> indexes = new LinkedHashMap<>(16, 0.75f, true);
+
+    private record IndexKey(ObjectStore store, int shard) {}
 
     ArchiveReader(List<ObjectStore> stores, long cacheBytes) {
         this.stores = stores;
@@ -70,7 +77,7 @@ final class ArchiveReader {
         long offset = query.read().fromOffset();
         // A merge or a prune may delete a listed file. Each attempt lists again, and a merged file is not merged again.
         for (BackupFile deletedFile = null; ; ) {
-            ArchiveListing listing = getListing(store, query);
+            ArchiveListing listing = getListing(store, query, maxGeneration);
             BackupFile file = listing.findFile(offset, maxGeneration);
             if (file == null) {
                 return new Archive.Page(0, List.of(), listing.findNextOffset(offset));
@@ -134,18 +141,37 @@ final class ArchiveReader {
         return new Archive.Page(generation, page, endOffset);
     }
 
-    private ArchiveListing getListing(ObjectStore store, Archive.Query query) throws IOException {
-        ArchiveListing listing = findListing(store, query);
+    private ArchiveListing getListing(ObjectStore store, Archive.Query query, long maxGeneration) throws IOException {
+        ArchiveListing listing = findListing(store, query, maxGeneration);
+        IndexKey key = new IndexKey(store, query.shard());
+        ArchiveIndex index = findIndex(key);
+        if (listing == null && index != null) {
+            listing = ArchiveListing.listWindow(store, query, maxGeneration, index);
+        }
         if (listing == null) {
-            listing = ArchiveListing.list(store, query);
+            index = new ArchiveIndex(query.info());
+            listing = ArchiveListing.listShard(store, query, index);
+            rememberIndex(key, index);
         }
         rememberListing(listing);
         return listing;
     }
 
-    private synchronized @Nullable ArchiveListing findListing(ObjectStore store, Archive.Query query) {
+    private synchronized @Nullable ArchiveIndex findIndex(IndexKey key) {
+        return indexes.get(key);
+    }
+
+    private synchronized void rememberIndex(IndexKey key, ArchiveIndex index) {
+        indexes.put(key, index);
+        if (indexes.size() > MAX_INDEXES) {
+            indexes.remove(indexes.keySet().iterator().next());
+        }
+    }
+
+    private synchronized @Nullable ArchiveListing findListing(
+            ObjectStore store, Archive.Query query, long maxGeneration) {
         return listings.stream()
-                .filter(listing -> listing.canAnswer(store, query))
+                .filter(listing -> listing.canAnswer(store, query, maxGeneration))
                 .findFirst()
                 .orElse(null);
     }

@@ -8,13 +8,19 @@ import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.segment.HistoryChunk;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** One complete backup of a directory. */
 public final class Backup {
+    /** About 15 MB of heap. */
+    private static final int MAX_LISTED_FILES = 50_000;
+
     final BackupDirectory directory;
 
     /** The checksum of the manifest, which tells this backup from every other. */
@@ -59,7 +65,7 @@ public final class Backup {
                 .mapToLong(shard -> Math.max(
                         0,
                         getCut(shard).archivedRecordCount()
-                                - getShardFiles(shard).floor.recordCount()))
+                                - directory.pruning.getFloor(getKey(shard)).recordCount()))
                 .sum();
     }
 
@@ -76,19 +82,34 @@ public final class Backup {
      */
     public void readRecords(int shard, long fromOffset, long maxRecords, Consumer<List<LogRecord>> consumer)
             throws IOException {
+        readRecords(shard, fromOffset, maxRecords, consumer, MAX_LISTED_FILES);
+    }
+
+    /** Holds the names of {@code maxListedFiles} files at a time, and lists the shard again for the next ones. */
+    public void readRecords(
+            int shard, long fromOffset, long maxRecords, Consumer<List<LogRecord>> consumer, int maxListedFiles)
+            throws IOException {
         Limits.checkRange("shard", shard, 0, manifest.cuts().size() - 1L);
         Limits.checkRange("fromOffset", fromOffset, 0, Long.MAX_VALUE);
         Limits.checkRange("maxRecords", maxRecords, 1, Long.MAX_VALUE);
+        List<ArchivedRange> ranges = new ArrayList<>();
+        addHistoryRanges(shard, getCut(shard).endOffset(), ranges);
         RecordCursor cursor = new RecordCursor(shard, fromOffset, maxRecords, consumer);
-        for (ArchivedFile archived : findArchivedFiles(shard)) {
-            if (cursor.needsFile(archived)) {
-                directory.openRecordFile(archived.file(), reader -> cursor.readFile(reader, archived));
+        Collection<ArchivedFile> files;
+        do {
+            files = listNextFiles(ranges, cursor, maxListedFiles);
+            for (ArchivedFile archived : files) {
+                if (cursor.needsFile(archived)) {
+                    directory.openRecordFile(archived.file(), reader -> cursor.readFile(reader, archived));
+                }
             }
-        }
+        } while (files.size() == maxListedFiles && cursor.remainingCount > 0);
     }
 
-    /** A file whose records from {@code fromOffset} up to {@code endOffset} are not pruned, and belong to this backup's history. */
-    private record ArchivedFile(BackupFile file, long fromOffset, long endOffset) {}
+    /** The records of one generation from {@code fromOffset} up to {@code endOffset} are not pruned, and belong to this backup's history. */
+    private record ArchivedRange(ShardGeneration key, long fromOffset, long endOffset) {}
+
+    private record ArchivedFile(BackupFile file, ArchivedRange range) {}
 
     /** Passes each offset once, although files may overlap. */
     private final class RecordCursor {
@@ -126,23 +147,37 @@ public final class Backup {
         private RangeSet.Range selectOffsets(BackupFile file, ArchivedFile archived) {
             RangeSet.Range offsets = new RangeSet.Range(
                             file.getExtent().firstOffset(), file.getExtent().endOffset())
-                    .intersect(Math.max(nextOffset, archived.fromOffset()), archived.endOffset());
+                    .intersect(
+                            Math.max(nextOffset, archived.range().fromOffset()),
+                            archived.range().endOffset());
             return new RangeSet.Range(offsets.start(), offsets.start() + Math.min(remainingCount, offsets.getLength()));
         }
     }
 
-    /** Returns the files of this and earlier generations by their first offset. Those of different generations may overlap. */
-    private List<ArchivedFile> findArchivedFiles(int shard) throws IOException {
-        List<ArchivedFile> files = new ArrayList<>();
-        addHistoryFiles(shard, getCut(shard).endOffset(), files);
-        files.sort(
-                Comparator.comparingLong(archived -> archived.file().getExtent().firstOffset()));
+    /** Returns the first {@code maxCount} files that {@code cursor} needs, by their first offset. Those of different generations may overlap. */
+    private Collection<ArchivedFile> listNextFiles(List<ArchivedRange> ranges, RecordCursor cursor, int maxCount)
+            throws IOException {
+        NavigableSet<ArchivedFile> files = new TreeSet<>(Comparator.<ArchivedFile>comparingLong(
+                        archived -> archived.file().getExtent().firstOffset())
+                .thenComparing(archived -> archived.file().toString())
+                .thenComparingLong(archived -> archived.range().endOffset()));
+        for (ArchivedRange range : ranges) {
+            // The tail files come first, so that a merge hides no record.
+            for (BackupFile.Kind kind : List.of(BackupFile.Kind.TAIL, BackupFile.Kind.RECORDS)) {
+                directory.visitFiles(List.of(range.key().getPrefix(kind)), file -> {
+                    ArchivedFile archived = new ArchivedFile(file, range);
+                    if (cursor.needsFile(archived) && files.add(archived) && files.size() > maxCount) {
+                        files.pollLast();
+                    }
+                });
+            }
+        }
         return files;
     }
 
-    private void addHistoryFiles(int shard, long maxEndOffset, List<ArchivedFile> files) throws IOException {
+    private void addHistoryRanges(int shard, long maxEndOffset, List<ArchivedRange> ranges) throws IOException {
         long endOffset = maxEndOffset;
-        addArchivedFiles(shard, endOffset, files);
+        addArchivedRange(shard, endOffset, ranges);
         Backup backup = this;
         while (backup.getCut(shard).generation() != 0) {
             Backup previous = directory.readPredecessor(backup);
@@ -154,35 +189,43 @@ public final class Backup {
                 if (regained != null && directory.hasManifest(regained.backupNumber())) {
                     directory
                             .readBackup(regained.backupNumber())
-                            .addHistoryFiles(shard, Math.min(endOffset, regained.endOffset()), files);
+                            .addHistoryRanges(shard, Math.min(endOffset, regained.endOffset()), ranges);
                 }
                 List<Long> survivingOffsets = backup.manifest.survivingOffsets();
                 endOffset = survivingOffsets.isEmpty() ? 0 : Math.min(endOffset, survivingOffsets.get(shard));
                 if (endOffset == 0) {
                     break;
                 }
-                previous.addArchivedFiles(shard, endOffset, files);
+                previous.addArchivedRange(shard, endOffset, ranges);
             }
             backup = previous;
         }
     }
 
-    private void addArchivedFiles(int shard, long endOffset, List<ArchivedFile> files) {
+    private void addArchivedRange(int shard, long endOffset, List<ArchivedRange> ranges) {
         checkArchive(shard);
-        ShardFiles shardFiles = getShardFiles(shard);
-        for (BackupFile file : shardFiles.records.values()) {
-            files.add(new ArchivedFile(file, shardFiles.floor.endOffset(), endOffset));
-        }
+        ranges.add(new ArchivedRange(
+                getKey(shard), directory.pruning.getFloor(getKey(shard)).endOffset(), endOffset));
     }
 
     /** Throws {@link BackupException} if the directory no longer holds all records that it had when this backup ended. */
     void checkArchive(int shard) {
-        BackupManifest.ShardCut cut = getCut(shard);
-        long recordCount = getShardFiles(shard).countRecords(cut.endOffset());
-        if (recordCount < cut.archivedRecordCount()) {
+        if (lacksRecords(shard)) {
             throw createIncompleteFailure(
-                    shard, "the files hold %d records, expected %d".formatted(recordCount, cut.archivedRecordCount()));
+                    shard,
+                    "the files hold %d records, expected %d"
+                            .formatted(countRecords(shard), getCut(shard).archivedRecordCount()));
         }
+    }
+
+    boolean lacksRecords(int shard) {
+        return countRecords(shard) < getCut(shard).archivedRecordCount();
+    }
+
+    private long countRecords(int shard) {
+        return directory
+                .getListedFiles(getKey(shard))
+                .countRecords(getCut(shard).endOffset());
     }
 
     List<AppliedEntry> decodeEntries(int shard, byte[] frame) throws IOException {
@@ -194,7 +237,11 @@ public final class Backup {
     }
 
     ShardFiles getShardFiles(int shard) {
-        return directory.getShardFiles(shard, getCut(shard).generation());
+        return directory.getShardFiles(getKey(shard));
+    }
+
+    private ShardGeneration getKey(int shard) {
+        return new ShardGeneration(shard, getCut(shard).generation());
     }
 
     private BackupException createIncompleteFailure(int shard, String defect) {

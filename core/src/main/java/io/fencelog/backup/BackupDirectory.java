@@ -1,15 +1,18 @@
 package io.fencelog.backup;
 
+import io.fencelog.api.Limits;
 import io.fencelog.backup.BackupFile.Kind;
 import io.fencelog.storage.disk.Disk;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.objects.DirectoryStore;
 import io.fencelog.storage.objects.ObjectStore;
+import io.fencelog.storage.segment.Extent;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster instance, as they were when the directory was opened. Reading needs no lock, because complete files never change. */
@@ -34,26 +39,38 @@ public final class BackupDirectory {
 
     final BackupInstance instance;
 
+    private final Scope scope;
     private final List<BackupFile> files = new ArrayList<>();
+    /** The size of the merged files that {@link #files} omits. */
+    private long oldRecordBytes;
+
     private final NavigableMap<Long, BackupFile> manifests = new TreeMap<>();
     private final Map<ShardGeneration, ShardFiles> filesByShard = new ConcurrentHashMap<>();
 
-    /** The generations whose merged files have been listed, or null for all. The others are listed on their first use. */
+    /** The generations whose needed merged files are known by name, or null for all. The others are listed on their first use. */
     private final @Nullable Set<ShardGeneration> listedKeys;
 
     /**
      * What a listing covers.
      *
      * @param listsAllManifests without it, the directory may know only the latest backup
-     * @param listsAllRecords without it, the merged files are those that restore and continue {@code backupNumber}, or else the latest backup
+     * @param listsAllRecords with it, the directory knows the offsets of all merged files, and the names of those that a kept backup
+     *     restores. Without it, the merged files are those that restore and continue {@code backupNumber}, or else the latest backup
+     * @param shard the only one whose files are listed, or null for all
      */
     record Scope(
             boolean listsAllManifests,
             boolean listsAllRecords,
-            @Nullable Long backupNumber) {
-        static final Scope ALL = new Scope(true, true, null);
-        static final Scope LATEST = new Scope(true, false, null);
-        static final Scope WRITER = new Scope(false, false, null);
+            @Nullable Long backupNumber,
+            @Nullable Integer shard) {
+        static final Scope LATEST = new Scope(true, false, null, null);
+        static final Scope WRITER = new Scope(false, false, null, null);
+
+        List<String> getPrefixes(Kind... kinds) {
+            return Arrays.stream(kinds)
+                    .map(kind -> kind.getPrefix() + (shard == null ? "" : shard + "_"))
+                    .toList();
+        }
     }
 
     /** Receives the parts of a file in order. A {@link DamagedFileException} is reported as damage to that file. */
@@ -68,6 +85,7 @@ public final class BackupDirectory {
      */
     private BackupDirectory(ObjectStore store, Scope scope) throws IOException {
         this.store = store;
+        this.scope = scope;
         instance = BackupInstance.read(store);
         files.add(instance.file());
         files.addAll(listFiles(store, Kind.COMPLETION));
@@ -75,13 +93,19 @@ public final class BackupDirectory {
                 scope.listsAllManifests() ? List.of() : listManifestsFrom(findMaxNumber(files, Kind.COMPLETION));
         files.addAll(latestManifests.isEmpty() ? listFiles(store, Kind.MANIFEST) : latestManifests);
         latestNumber = Math.max(findMaxNumber(files, Kind.COMPLETION), findMaxNumber(files, Kind.MANIFEST));
-        List<BackupManifest.ShardCut> cuts = scope.listsAllRecords()
-                ? List.of()
-                : findCuts(Objects.requireNonNullElse(scope.backupNumber(), latestNumber));
-        List<BackupFile> tails = listFiles(store, Kind.TAIL);
+        List<BackupManifest.ShardCut> cuts = findCuts(
+                scope.listsAllRecords()
+                        ? readLatestPruning().firstNumber()
+                        : Objects.requireNonNullElse(scope.backupNumber(), latestNumber));
+        List<BackupFile> tails = listByPrefix(store, scope.getPrefixes(Kind.TAIL));
         files.addAll(tails);
-        files.addAll(cuts.isEmpty() ? listFiles(store, Kind.RECORDS) : RecordWindows.listFiles(store, cuts, tails));
-        files.addAll(listFiles(store, Kind.STATE, Kind.KEYS, Kind.KEYSET));
+        Map<ShardGeneration, RangeSet> oldOffsets = new HashMap<>();
+        if (scope.listsAllRecords() || cuts.isEmpty()) {
+            visitMergedFiles(file -> addMergedFile(file, cuts, oldOffsets));
+        } else {
+            files.addAll(RecordWindows.listFiles(store, cuts, tails));
+        }
+        files.addAll(listByPrefix(store, scope.getPrefixes(Kind.STATE, Kind.KEYS, Kind.KEYSET)));
         files.addAll(listFiles(store, Kind.PRUNING));
         pruningNumber = findMaxNumber(files, Kind.PRUNING);
         pruning = pruningNumber == 0 ? Pruning.NONE : readPruning(pruningNumber);
@@ -92,21 +116,51 @@ public final class BackupDirectory {
                 manifests.put(file.getNumber(), file);
             }
         }
+        oldOffsets.forEach((key, offsets) -> getListedFiles(key).addOffsets(offsets));
         listedKeys = cuts.isEmpty() ? null : new HashSet<>();
         for (int shard = 0; shard < cuts.size(); shard++) {
             ShardGeneration key = new ShardGeneration(shard, cuts.get(shard).generation());
             Objects.requireNonNull(listedKeys).add(key);
-            getListedFiles(key).adoptRecordCount(cuts.get(shard));
+            if (!scope.listsAllRecords()) {
+                getListedFiles(key).adoptRecordCount(cuts.get(shard));
+            }
+        }
+    }
+
+    /** Keeps only the offsets of {@code file}, unless it is of the generation of {@code firstCuts} and a backup from there on may need it. */
+    private void addMergedFile(
+            BackupFile file, List<BackupManifest.ShardCut> firstCuts, Map<ShardGeneration, RangeSet> oldOffsets) {
+        BackupManifest.ShardCut cut = file.getShard() < firstCuts.size() ? firstCuts.get((int) file.getShard()) : null;
+        Extent extent = file.getExtent();
+        if (cut == null
+                || (cut.generation() == file.getGeneration()
+                        && (extent.lastIndex() >= cut.snapshotIndex() || extent.endOffset() > cut.trimOffset()))) {
+            files.add(file);
+        } else {
+            oldOffsets
+                    .computeIfAbsent(ShardGeneration.of(file), unused -> new RangeSet())
+                    .addRange(extent.firstOffset(), extent.endOffset());
+            oldRecordBytes += file.fileBytes();
         }
     }
 
     public static BackupDirectory open(ObjectStore store) throws IOException {
-        return open(store, Scope.ALL);
+        return openShard(store, null);
+    }
+
+    /** Lists only the files of {@code shard}, unless it is null. No other shard can then be read or checked. */
+    public static BackupDirectory openShard(ObjectStore store, @Nullable Integer shard) throws IOException {
+        return open(store, new Scope(true, true, null, shard));
+    }
+
+    /** Takes a time that does not depend on the archived records. The result serves to read manifests. */
+    public static BackupDirectory openManifests(ObjectStore store) throws IOException {
+        return open(store, Scope.LATEST);
     }
 
     /** Reads backup {@code number}, or else the latest, in a time that does not depend on the archived records before it. It can only be restored. */
     public static Backup readForRestore(ObjectStore store, @Nullable Long number) throws IOException {
-        BackupDirectory directory = open(store, new Scope(true, false, number));
+        BackupDirectory directory = open(store, new Scope(true, false, number, null));
         return number == null ? directory.readLatestBackup() : directory.readBackup(number);
     }
 
@@ -129,6 +183,26 @@ public final class BackupDirectory {
         return store.listNames(prefixes).stream()
                 .flatMap(name -> BackupFile.parseName(name).stream())
                 .toList();
+    }
+
+    /** Lists the store anew, and holds no name. */
+    void visitFiles(List<String> prefixes, Consumer<BackupFile> visitor) throws IOException {
+        store.visitNames(prefixes, name -> BackupFile.parseName(name).ifPresent(visitor));
+    }
+
+    /** As {@link #visitFiles}, for the merged files of this directory's shards. */
+    void visitMergedFiles(Consumer<BackupFile> visitor) throws IOException {
+        visitFiles(scope.getPrefixes(Kind.RECORDS), visitor);
+    }
+
+    /** Returns those of {@code shardCount} shards whose files were listed. */
+    List<Integer> selectShards(int shardCount) {
+        Integer shard = scope.shard();
+        if (shard == null || shardCount == 0) {
+            return IntStream.range(0, shardCount).boxed().toList();
+        }
+        Limits.checkRange("shard", shard, 0, shardCount - 1L);
+        return List.of(shard);
     }
 
     static long findMaxNumber(List<BackupFile> files, Kind kind) {
@@ -240,6 +314,12 @@ public final class BackupDirectory {
         return decoded.get(0);
     }
 
+    /** Asks the store, so the result is later than {@link #pruning} if a prune has run since. */
+    Pruning readLatestPruning() throws IOException {
+        long number = findMaxNumber(listFiles(store, Kind.PRUNING), Kind.PRUNING);
+        return number == 0 ? Pruning.NONE : readPruning(number);
+    }
+
     Pruning readPruning(long number) throws IOException {
         List<Pruning> decoded = new ArrayList<>();
         openFile(
@@ -255,9 +335,15 @@ public final class BackupDirectory {
 
     /** Omits the files with fixed names, which are small. */
     public long getTotalBytes() {
-        return files.stream().mapToLong(BackupFile::fileBytes).sum();
+        return oldRecordBytes + files.stream().mapToLong(BackupFile::fileBytes).sum();
     }
 
+    /** Returns the part of {@link #getTotalBytes} in merged files that the first kept backup does not need, nor a later one of its generations. */
+    public long getOldRecordBytes() {
+        return oldRecordBytes;
+    }
+
+    /** Omits the merged files that {@link Scope} does not name. */
     List<BackupFile> getFiles() {
         return files;
     }
@@ -326,8 +412,13 @@ public final class BackupDirectory {
         if (tryOpenFile(file, BackupFileReader.RANGE_BYTES, visitor)) {
             return file;
         }
-        BackupFile merged = listByPrefix(store, List.of(ShardGeneration.of(file).getRecordsPrefix())).stream()
-                .filter(candidate -> candidate.contains(file))
+        List<BackupFile> containers = new ArrayList<>();
+        visitFiles(List.of(ShardGeneration.of(file).getRecordsPrefix()), candidate -> {
+            if (candidate.contains(file)) {
+                containers.add(candidate);
+            }
+        });
+        BackupFile merged = containers.stream()
                 .max(Comparator.comparingLong(candidate -> candidate.getExtent().lastIndex()))
                 .orElseThrow(() -> createDeletionFailure(file));
         openFile(merged, visitor);

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** What a backup directory lacks, judging by its manifests and the names of its other files. */
 public final class BackupInventory {
@@ -32,7 +31,8 @@ public final class BackupInventory {
         ABANDONED("the shard has lost and abandoned them"),
         CHECKPOINT_MOVED(
                 "they were trimmed despite --keep-checkpoint, because the checkpoint was deleted, or moved by a backup into a copy of this directory; continue in a new directory"),
-        FILE_MISSING("their files are missing; put them back, or continue in a new directory");
+        FILE_MISSING("their files are missing; put them back, or continue in a new directory"),
+        OLD_FILE_MISSING("the files of some or all of them are missing; put them back, or continue in a new directory");
 
         final String explanation;
 
@@ -44,7 +44,7 @@ public final class BackupInventory {
     public BackupInventory(BackupDirectory directory) throws IOException {
         this.directory = directory;
         readManifests();
-        for (int shard = 0; shard < getShardCount(); shard++) {
+        for (int shard : getShards()) {
             checkShard(shard);
         }
         if (!backups.isEmpty()) {
@@ -72,13 +72,15 @@ public final class BackupInventory {
         return List.copyOf(notes);
     }
 
-    int getShardCount() {
-        return backups.isEmpty() ? 0 : backups.get(0).getManifest().cuts().size();
+    List<Integer> getShards() {
+        return directory.selectShards(
+                backups.isEmpty() ? 0 : backups.get(0).getManifest().cuts().size());
     }
 
     private void readManifests() throws IOException {
         collectProblem(directory::readLatestBackup);
         long expectedNumber = directory.pruning.firstNumber();
+        long firstKeptNumber = expectedNumber;
         for (long number : directory.getBackupNumbers()) {
             if (number > expectedNumber) {
                 problems.add(directory.formatFinding(
@@ -86,12 +88,22 @@ public final class BackupInventory {
                                 .formatted(expectedNumber, number - 1)));
             }
             expectedNumber = number + 1;
-            collectProblem(() -> backups.add(directory.readBackup(number)));
+            if (number >= firstKeptNumber) {
+                try {
+                    backups.add(directory.readBackup(number));
+                } catch (BackupException e) {
+                    // A prune may have deleted it since the listing.
+                    firstKeptNumber = directory.readLatestPruning().firstNumber();
+                    if (number >= firstKeptNumber) {
+                        problems.add(String.valueOf(e.getMessage()));
+                    }
+                }
+            }
         }
         for (long number : directory.pruning.boundaryNumbers()) {
             collectProblem(() -> {
                 Backup pruned = directory.readBackup(number);
-                IntStream.range(0, pruned.getManifest().cuts().size()).forEach(pruned::checkArchive);
+                directory.selectShards(pruned.getManifest().cuts().size()).forEach(pruned::checkArchive);
             });
         }
     }
@@ -100,7 +112,10 @@ public final class BackupInventory {
     private void checkShard(int shard) throws IOException {
         Map<Cause, List<RangeSet.Range>> gapsByCause = new EnumMap<>(Cause.class);
         List<RangeSet.Range> gaps = List.of();
-        Cause trimCause = Cause.TRIMMED;
+        // Without the pruned manifests, only the count of the records tells a lost file from an early trim.
+        Cause trimCause = directory.pruning.firstNumber() > 1 && backups.get(0).lacksRecords(shard)
+                ? Cause.OLD_FILE_MISSING
+                : Cause.TRIMMED;
         AbandonedRecords abandoned = AbandonedRecords.NONE;
         long generation = Generation.UNSPECIFIED;
         long fromOffset = 0;
@@ -165,7 +180,7 @@ public final class BackupInventory {
         return switch (cause) {
             case TRIMMED, ABANDONED -> notes;
             case MISSED -> missedRecords;
-            case CHECKPOINT_MOVED, FILE_MISSING -> problems;
+            case CHECKPOINT_MOVED, FILE_MISSING, OLD_FILE_MISSING -> problems;
         };
     }
 
@@ -198,7 +213,7 @@ public final class BackupInventory {
     }
 
     private void checkUnfinishedBackup(Backup latest) {
-        if (IntStream.range(0, getShardCount())
+        if (getShards().stream()
                 .anyMatch(shard -> latest.getShardFiles(shard)
                                 .records
                                 .higherKey(latest.getCut(shard).index())

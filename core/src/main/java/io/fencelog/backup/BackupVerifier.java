@@ -8,6 +8,7 @@ import io.fencelog.storage.snapshot.SnapshotFile;
 import io.fencelog.storage.snapshot.SnapshotLoader;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,30 +20,42 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Checks every byte of a backup directory, and replays each of its backups in memory, one shard at a time. */
+/** Checks every byte of a backup directory, and replays each of its backups in memory, one shard at a time. A prune may run beside it. */
 public final class BackupVerifier {
+    private final BackupDirectory directory;
     private final Supplier<StateMachine> machines;
     private final LongConsumer progress;
     private final Set<BackupFile> checkedFiles = new HashSet<>();
     private final Map<String, SortedSet<Long>> failedBackupsByCause = new LinkedHashMap<>();
+    private Pruning pruning;
 
-    private BackupVerifier(Supplier<StateMachine> machines, LongConsumer progress) {
+    private BackupVerifier(BackupDirectory directory, Supplier<StateMachine> machines, LongConsumer progress) {
+        this.directory = directory;
         this.machines = machines;
         this.progress = progress;
+        pruning = directory.pruning;
     }
 
     /** Returns the problems of {@code inventory}, and each damaged file and cause of a failed restore. {@code progress} receives the bytes read. */
     public static List<String> findProblems(
             BackupInventory inventory, Supplier<StateMachine> machines, LongConsumer progress) throws IOException {
-        BackupVerifier verifier = new BackupVerifier(machines, progress);
-        List<Backup> backups = inventory.getBackups();
-        for (int shard = 0; shard < inventory.getShardCount(); shard++) {
-            verifier.replayShard(backups, shard);
+        return findProblems(inventory, machines, progress, true);
+    }
+
+    /** Without {@code readsOldRecords}, the merged files that no kept backup restores are checked only by their names. */
+    public static List<String> findProblems(
+            BackupInventory inventory, Supplier<StateMachine> machines, LongConsumer progress, boolean readsOldRecords)
+            throws IOException {
+        BackupVerifier verifier = new BackupVerifier(inventory.directory, machines, progress);
+        for (int shard : inventory.getShards()) {
+            verifier.replayShard(inventory.getBackups(), shard);
         }
-        verifier.checkRemainingFiles(inventory.directory);
+        verifier.checkRemainingFiles(readsOldRecords);
+
         List<String> problems = new ArrayList<>(inventory.getProblems());
         problems.removeAll(verifier.failedBackupsByCause.keySet());
         verifier.failedBackupsByCause.forEach((cause, numbers) -> problems.add(
@@ -54,7 +67,7 @@ public final class BackupVerifier {
      * Consecutive backups with the same snapshot share one replay. It only passes the cut of a backup that lies between two
      * others of that replay and has no fixed files, because a follower adds thousands of those to one snapshot.
      */
-    private void replayShard(List<Backup> backups, int shard) {
+    private void replayShard(List<Backup> backups, int shard) throws IOException {
         ShardReplay replay = null;
         List<Backup> passedBackups = new ArrayList<>();
         for (int index = 0; index < backups.size(); index++) {
@@ -81,7 +94,7 @@ public final class BackupVerifier {
 
     /** Continues {@code previous}, if there is one, and returns null after a failure. That counts for {@code passedBackups} too. */
     private @Nullable ShardReplay replayBackup(
-            @Nullable ShardReplay previous, Backup backup, int shard, List<Backup> passedBackups) {
+            @Nullable ShardReplay previous, Backup backup, int shard, List<Backup> passedBackups) throws IOException {
         ClusterMetadata metadata = backup.getManifest().metadata();
         Map<Long, Long> endOffsetsByIndex = new HashMap<>();
         passedBackups.forEach(passed -> endOffsetsByIndex.put(
@@ -97,12 +110,17 @@ public final class BackupVerifier {
                     .writeTo(OutputStream.nullOutputStream());
             return replay;
         } catch (IOException | RuntimeException e) {
+            long number = backup.getManifest().number();
+            // A success needs the replay of at least the latest backup.
+            if (number < directory.latestNumber && isPruned(latest -> number < latest.firstNumber())) {
+                return null;
+            }
             SortedSet<Long> numbers = addCause(
                     e instanceof BackupException
                             ? String.valueOf(e.getMessage())
                             : "the replay of shard=%d with stateMachine=%s failed: %s"
                                     .formatted(shard, metadata.stateMachine(), e));
-            numbers.add(backup.getManifest().number());
+            numbers.add(number);
             passedBackups.forEach(passed -> numbers.add(passed.getManifest().number()));
             return null;
         }
@@ -119,32 +137,67 @@ public final class BackupVerifier {
                 .toList();
     }
 
-    private void checkRemainingFiles(BackupDirectory directory) throws IOException {
+    /** The old files are read as they are listed, because their names alone could fill the heap. */
+    private void checkRemainingFiles(boolean readsOldRecords) throws IOException {
         for (BackupFile file : directory.getFiles()) {
+            checkFile(file);
+            checkedFiles.add(file);
+        }
+        if (readsOldRecords) {
             try {
-                if (!checkedFiles.contains(file)) {
-                    checkFile(directory, file);
-                }
-            } catch (BackupException e) {
+                directory.visitMergedFiles(file -> {
+                    try {
+                        checkFile(file);
+                    } catch (IOException e) {
+                        throw new UncheckedIOException(e);
+                    }
+                });
+            } catch (UncheckedIOException e) {
+                throw e.getCause();
+            }
+        }
+    }
+
+    private void checkFile(BackupFile file) throws IOException {
+        if (checkedFiles.contains(file)) {
+            return;
+        }
+        BackupDirectory.Visitor<BackupFileReader> visitor = reader -> {
+            // A merged file may stand for many tail files.
+            if (reader.getFile().equals(file) || checkedFiles.add(reader.getFile())) {
+                BackupDirectory.visitFrames(reader, frame -> progress.accept(frame.length));
+            }
+        };
+        try {
+            if (file.kind() == BackupFile.Kind.TAIL) {
+                directory.openRecordFile(file, visitor);
+            } else {
+                directory.openFile(file, visitor);
+            }
+        } catch (BackupException e) {
+            if (!isDeletedOnPurpose(file)) {
                 addCause(String.valueOf(e.getMessage()));
             }
         }
     }
 
-    private void checkFile(BackupDirectory directory, BackupFile file) throws IOException {
-        BackupDirectory.Visitor<BackupFileReader> visitor = reader -> {
-            if (checkedFiles.add(reader.getFile())) {
-                BackupDirectory.visitFrames(reader, frame -> progress.accept(frame.length));
-            }
+    /** A follower deletes completions, and a prune the other files. The replays have failed if a kept backup needs one without records. */
+    private boolean isDeletedOnPurpose(BackupFile file) throws IOException {
+        return switch (file.kind()) {
+            case RECORDS, TAIL ->
+                isPruned(latest -> file.getExtent().lastIndex()
+                        <= latest.getFloor(ShardGeneration.of(file)).lastIndex());
+            case MANIFEST -> isPruned(latest -> !latest.keepsManifest(file.getNumber()));
+            case STATE, KEYS, KEYSET, COMPLETION -> !directory.hasFile(file);
+            case INSTANCE, CLAIM, FOLLOWED, PRUNING -> false;
         };
-        if (file.kind() == BackupFile.Kind.TAIL) {
-            directory.openRecordFile(file, visitor);
-        } else if (file.kind() == BackupFile.Kind.COMPLETION) {
-            // A follower deletes all but the latest.
-            directory.tryOpenFile(file, BackupFile.HEADER_BYTES, visitor);
-        } else {
-            directory.openFile(file, visitor);
+    }
+
+    private boolean isPruned(Predicate<Pruning> condition) throws IOException {
+        if (!condition.test(pruning)) {
+            pruning = directory.readLatestPruning();
         }
+        return condition.test(pruning);
     }
 
     private SortedSet<Long> addCause(String cause) {

@@ -84,6 +84,11 @@ final class ShardFiles {
         offsets.addRange(extent.firstOffset(), extent.endOffset());
     }
 
+    /** Counts the records of merged files that no kept backup needs. */
+    void addOffsets(RangeSet oldOffsets) {
+        oldOffsets.getRanges().forEach(range -> offsets.addRange(range.start(), range.end()));
+    }
+
     /** Returns the member of {@link #records} that has all entries of {@code file}, or null. */
     @Nullable
     BackupFile findContainer(BackupFile file) {

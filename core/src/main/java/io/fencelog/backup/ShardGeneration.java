@@ -7,6 +7,10 @@ record ShardGeneration(int shard, long generation) {
     }
 
     String getRecordsPrefix() {
-        return BackupFile.Kind.RECORDS.getPrefix() + shard + "_" + generation + "_";
+        return getPrefix(BackupFile.Kind.RECORDS);
+    }
+
+    String getPrefix(BackupFile.Kind kind) {
+        return kind.getPrefix() + shard + "_" + generation + "_";
     }
 }

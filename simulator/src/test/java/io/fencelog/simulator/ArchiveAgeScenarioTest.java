@@ -1,12 +1,17 @@
 package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import io.fencelog.api.LogRecord;
 import io.fencelog.backup.Backup;
 import io.fencelog.backup.BackupDirectory;
+import io.fencelog.backup.BackupInventory;
 import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.BackupPruner;
+import io.fencelog.backup.BackupVerifier;
 import io.fencelog.backup.FollowOptions;
+import io.fencelog.ledger.LedgerStateMachine;
 import io.fencelog.protocol.CatchUpMessage;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.Setting;
@@ -18,10 +23,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What must not grow with the age of an archive. */
 class ArchiveAgeScenarioTest extends KeyScenario {
@@ -77,6 +85,58 @@ class ArchiveAgeScenarioTest extends KeyScenario {
     }
 
     @Test
+    void readWithFewListedNamesGetsEveryRecord() throws IOException {
+        archivePayments(20, 20);
+        Backup backup = checker.openDirectory().readLatestBackup();
+        List<LogRecord> records = new ArrayList<>();
+
+        backup.readRecords(SHARD, 3, Long.MAX_VALUE, records::addAll, 2);
+
+        assertThat(records)
+                .extracting(LogRecord::offset)
+                .isEqualTo(LongStream.range(3, getEndOffset()).boxed().toList());
+    }
+
+    @Test
+    void verificationHoldsNoNameOfAnOldFileButReadsIt() throws IOException {
+        archivePayments(40, 20);
+        follower.machine.kill();
+        checker.prune(Faults.NONE, 0, false);
+        String oldName = checker.bucket.listNames("records_0_0_1_").get(0);
+        long recordBytes = countBytes("records_");
+
+        checker.bucket.objects.get(oldName)[100] ^= 1;
+
+        BackupDirectory directory = checker.openDirectory();
+        assertThat(directory.getOldRecordBytes()).isBetween(recordBytes * 3 / 4, recordBytes);
+        assertThat(findProblems(directory, true)).singleElement().asString().contains(oldName);
+        assertThat(findProblems(directory, false)).isEmpty();
+        checker.bucket.objects.remove(oldName);
+        assertThat(findProblems(checker.openDirectory(), false))
+                .anyMatch(problem -> problem.contains("at offsets 0 through") && problem.contains("missing"));
+    }
+
+    /** The prune runs before the verification's request with that name. */
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest_2_", "manifest_9_", "state_", "records_"})
+    void verificationIgnoresWhatAPruneDeletesMeanwhile(String prefix) throws IOException {
+        archivePayments(20, 20);
+        follower.machine.kill();
+        List<BackupPruner.Result> results = new ArrayList<>();
+        Faults pruneOnce = (operation, name) -> {
+            if (operation == Operation.READ && name.startsWith(prefix) && results.isEmpty()) {
+                results.add(assertDoesNotThrow(() -> checker.prune(Faults.NONE, 0, true)));
+            }
+            return Outcome.SUCCESS;
+        };
+
+        assertThat(findProblems(BackupDirectory.open(checker.bucket.connect(pruneOnce)), true))
+                .isEmpty();
+
+        assertThat(results.get(0).recordCount()).isPositive();
+    }
+
+    @Test
     void expiredKeysLeaveTheArchiveAndAllOthersRestore() throws IOException {
         commitKeys(5, this::createKeyed);
         simulation.operator.setSetting(Setting.KEY_RETENTION_MILLIS, KEY_RETENTION_MILLIS);
@@ -85,7 +145,7 @@ class ArchiveAgeScenarioTest extends KeyScenario {
             commitKeys(20, this::createOrdered);
             events.runFor(KEY_RETENTION_MILLIS / 2);
             checker.prune(Faults.NONE, 600, false);
-            keyBytes.add(countKeyBytes());
+            keyBytes.add(countBytes("keys_", "keyset_"));
         }
         follower.awaitBackups(2);
 
@@ -150,8 +210,13 @@ class ArchiveAgeScenarioTest extends KeyScenario {
         }
     }
 
-    private long countKeyBytes() {
-        return Stream.of("keys_", "keyset_")
+    private static List<String> findProblems(BackupDirectory directory, boolean readsOldRecords) throws IOException {
+        return BackupVerifier.findProblems(
+                new BackupInventory(directory), LedgerStateMachine::new, bytes -> {}, readsOldRecords);
+    }
+
+    private long countBytes(String... prefixes) {
+        return Stream.of(prefixes)
                 .flatMap(prefix -> checker.bucket.listNames(prefix).stream())
                 .mapToLong(name -> checker.bucket.objects.get(name).length)
                 .sum();
