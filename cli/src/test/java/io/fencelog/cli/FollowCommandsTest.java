@@ -109,7 +109,7 @@ class FollowCommandsTest {
         assertThat(runCommand(0, "backup verify " + location)).contains("No damage");
         assertThat(runCommand(0, "backup verify --shard 1 --skip-old-records " + location))
                 .contains("No damage");
-        assertThat(runCommand(2, "backup verify --shard 2 " + location)).contains("shard");
+        assertThat(runCommand(1, "backup verify --shard 2 " + location)).contains("shard=2 exceeds");
         assertThat(runCommand(0, "backup list --last 1 " + location).lines()).hasSize(2);
         assertThat(runCommand(1, "backup read --shard 1 --backup 1 " + location))
                 .contains("were pruned");

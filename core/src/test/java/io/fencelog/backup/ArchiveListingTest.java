@@ -1,12 +1,12 @@
 package io.fencelog.backup;
-import io.fencelog.protocol.NodeInfo;
-import io.fencelog.node.metadata.Placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.backup.BackupFile.Kind;
 import io.fencelog.node.call.Archive;
+import io.fencelog.node.metadata.Placement;
 import io.fencelog.protocol.ClusterMetadata;
+import io.fencelog.protocol.NodeInfo;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.storage.objects.ObjectStore;
@@ -25,7 +25,8 @@ import org.junit.jupiter.api.Test;
 class ArchiveListingTest {
     private static final long FILE_ENTRIES = 700;
     private static final long FILE_RECORDS = 5000;
-private static final ClusterMetadata METADATA = Placement.createInitial("test", 1, 1, "log", List.of(new NodeInfo(1, "host", 1, 2, 3, "", false)));
+    private static final ClusterMetadata METADATA =
+            Placement.createInitial("test", 1, 1, "log", List.of(new NodeInfo(1, "host", 1, 2, 3, "", false)));
 
     private final NameStore store = new NameStore();
     private Reply.ShardInfo info = describeShard(0, 0);
