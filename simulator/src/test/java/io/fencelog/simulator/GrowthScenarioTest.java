@@ -40,6 +40,26 @@ class GrowthScenarioTest extends Scenario {
         simulation.pollUntil("payments-settle", load::isSettled);
     }
 
+    @Test
+    void hundredNodesCommitWhileFiveAreDrainedAndTwoFail() {
+        startCluster(Profile.createFixed(20).withNodes(100, 5));
+        List<Integer> drainedIds = List.of(10, 30, 64, 65, 100);
+
+        simulation.operator.sendChange(
+                new MetadataChange.ChangeNodes(cluster.getMetadata().version(), List.of(), drainedIds));
+        simulation.waitUntil(
+                "drain-starts",
+                () -> !cluster.getMetadata().placement().values().stream().anyMatch(nodeIds -> nodeIds.contains(100)));
+        crashNodes(List.of(30, 100));
+        simulation.checkWritesResume();
+
+        simulation.pollUntil("voters-replaced", () -> IntStream.range(0, 20).allMatch(this::isPlaced));
+        assertThat(IntStream.range(0, 20))
+                .allSatisfy(shard -> assertThat(
+                                cluster.getLog(shard).getMembership().getMembers())
+                        .doesNotContainAnyElementsOf(drainedIds));
+    }
+
     private void checkChange(List<NodeInfo> addedNodes, List<Integer> drainedIds) {
         long version = cluster.getMetadata().version();
         simulation.operator.sendChange(new MetadataChange.ChangeNodes(version, addedNodes, drainedIds));
