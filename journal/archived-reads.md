@@ -21,7 +21,7 @@ The source of a restore may start generations later, under numbers that the rest
 ## Finding a file
 
 Names have unpadded numbers, so a listing is not in the order of offsets. Keeping all names would grow the heap by about 6 MB a day at 150,000/s, by calculation. A node instead streams one shard's listing,
-and keeps the 512 files from the requested offset on. Memory is constant, but a seek takes one request for each 1,000 files of the shard: 60 to 170 for each archived year.
+and keeps the 512 files from the requested offset on. Memory is constant, but that takes one request for each 1,000 files of the shard: 60 to 170 for each archived year. [Later seeks](old-archives.md#a-nodes-seek) use a sample of that listing.
 
 The follower, `restore` and `prune` know an index, and so [list only a window](old-archives.md).
 

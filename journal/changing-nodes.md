@@ -20,10 +20,10 @@ With one outgoing and one incoming voter, the joint quorums are any four of the 
 Only four places must accept the smaller quorum: the commit and read index, the election, the leader's heartbeat, and the choice of the entries that `confirm-copy` keeps.
 Confirmations still wait for four. They resume when the leader ends the swap, which needs only three.
 
-Three answers of the common voters overlap any four of six, and a bare majority is four answers as it is three of five, so the rules of recovery hold unchanged. A swap ends only by dropping one of the pair, or its flag: without a common voter, the next quorums would not all overlap.
+Three answers of the common voters overlap any four of six, and a bare majority is four answers as it is three of five, so the rules of recovery hold unchanged. A swap ends only by dropping one of the pair: without a common voter, the next quorums would not all overlap.
 A replica that restarts during a swap while a zone is down cannot recover from its peers. That is a third fault, in a window of about 100 ms.
-A review found two more cases with only three common voters alive, neither of which loses anything. If a further change places both swapped nodes, the leader drops the flag, and the shard waits for a fourth voter.
-And `GenerationPlanner` reports a lost majority, although the swap can still end. Neither is fixed.
+A review found two more cases with only three common voters alive, neither of which loses anything. If a further change placed both swapped nodes, the leader dropped the flag, and the shard waited for a fourth voter. One of the pair now leaves and swaps in again, so six plain voters never occur.
+And `GenerationPlanner` reported a lost majority, although the swap could still end. It now accepts the smaller quorum, but only of running replicas that have recovered: after a restart they need four answers, and refusing the operator's recovery would leave no way on.
 
 ## A few shards at a time
 

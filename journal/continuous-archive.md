@@ -75,7 +75,6 @@ The archive verified, all 2,182,637 records read back through the nodes from off
 
 ## Open
 
-- `verify`, `list`, `backup read` and a plain `create` hold the names of all files; see [an old archive](old-archives.md).
 - Each cut adds a line for each shard to the audit logs: about 230 MB a day for 40 shards, by calculation.
 - The role `consumer` gets one cut in 7.5 s, because a hold is charged at least 125 ms, however soon it ends.
 - `verify`, `list` and a restore's small files are read one request at a time. The follower has no metrics.

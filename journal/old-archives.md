@@ -19,6 +19,26 @@ The count of the records before the window comes from the manifest. A running fo
 
 `prune --records` needs the oldest files, whose short prefixes also match the newest. It streams all names instead, keeps the lowest 200,000, and starts again if it has deleted most of a shard's.
 
+## The other commands
+
+`verify`, `list`, `backup read` and a plain `create` need to know about every file, but only its offsets, which merge into one range for each shard. So they stream the names, and keep those that the first kept backup or a later one restores.
+`verify` lists a second time, and reads each old file as its name arrives. `backup read` keeps the next 50,000 names of one shard.
+
+The manual's schedule also could not work. At the measured 54 MB/s, a weekly `verify` takes longer than a week after two months at 25,000/s, and the hourly prune failed any that ran for an hour.
+It now asks the latest `pruning` file about whatever has vanished, and has `--shard` and `--skip-old-records`. After a prune, a lost old file was also explained as "trimmed before the first backup", beside the problem that reported it.
+
+## A node's seek
+
+A statement reads backward, so each of its archived entries listed the whole shard: up to 850 requests after five years, by calculation.
+
+| Option | Judgement |
+| --- | --- |
+| Names that start with a padded offset | One request, but two kinds of names for good |
+| Interpolate the index from the offset, and refine it with small listings | No state, and a fast first seek. But it must know the generation, and each step reads a whole directory |
+| **Keep a sample of the first listing: 1,024 pairs of offset and index** | Built. A seek lists the block between two samples. Anything but a hit lists the whole shard, so the sample can cost time but never an answer |
+
+Among 100,000 files, `ArchiveListingTest` requires a mean of under 2,000 names for a seek outside the oldest 1%. The prefixes of the oldest indexes also select newer ones, so those stay expensive.
+
 ## Keys
 
 | Option | Judgement |
@@ -40,16 +60,17 @@ Without a key retention, nothing is renewed, and a shard gains one key file for 
 | --- | --- | --- | --- |
 | 30 minutes at 2,000/s, 4 shards, UUIDv7 keys | 392, 365, 330 MiB | 86, 84, 84 MiB | The archive verified, all 6,503,626 records read back from offset 0, and the restored cluster passed the audit. `bench` failed, see below |
 | 12 minutes at 3,500/s, 2 shards, random keys with `createdAtMillis` | 261, 252, 289 MiB | 90, 89, 93 MiB | No violation. The archive verified, all 3,980,353 records read back, and the restored cluster passed the audit. One shard started a new chain of keys, with 24 MB, and a prune deleted its first |
+| 30 minutes at 3,000/s, 2 shards, random keys with `createdAtMillis`; 24 kills of a node | 265, 280, 283 MiB | 92, 90, 89 MiB | No violation. The archive verified, all 8,301,986 records read back, and the restored cluster passed the audit |
 
-That `bench` repeated keys after their retention, retried the resulting `KEY_EXPIRED` for good, and reported five violations of write availability; the three that it printed were after the load had ended. It now repeats only young keys. The keys of that run stayed below the 64 MiB that start a new chain.
+The first run's `bench` repeated keys after their retention, retried the resulting `KEY_EXPIRED` for good, and reported five violations of write availability; the three that it printed were after the load had ended. It now repeats only young keys. The keys of that run stayed below the 64 MiB that start a new chain.
 
 In another run, with `createdAtMillis` at 3,500/s, a restarted node's process was gone after about two minutes, and the script deleted the logs. **The cause is unknown.** The kernel had killed no process for memory. The script now checks every node at each step, and keeps the logs after a failure.
-The same build lost no node in 27 further restarts: three of a repeat, five of one with shorter pauses, and 19 of a loop that only killed nodes. Nor did the later build of the table's second row.
+The same build lost no node in 27 further restarts: three of a repeat, five of one with shorter pauses, and 19 of a loop that only killed nodes. Nor did the later builds of the table's other rows; in the last, a subreaper recorded every node's exit code, and each was that of a signal which the script had sent.
 
 `ArchiveAgeScenarioTest` shows that a replacement copies less than twice as many bytes after ten times the archived history.
 
 ## Open
 
-- `verify`, `list`, `backup read` and the report of a plain `create` still hold all names.
-- A node's seek lists all files of a shard, in constant memory. It knows an offset and no index, so it would need a binary search over the blocks.
+- A node's first seek in a shard lists all of its files, and reads fail meanwhile: about 85 s after five years at 150,000/s, if a request takes 100 ms.
+- `verify` and `list` hold every kept manifest, and read one at a time.
 - After a loss of history, the new generation is listed whole once, which is cheap while it is young.
