@@ -1,6 +1,8 @@
 package io.fencelog.raft;
 
 import io.fencelog.protocol.RaftMessage;
+import java.util.ArrayList;
+import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +16,9 @@ final class DelegatedCommit {
     /** For this long after a request, a follower announces its fsyncs without waiting for the next one. */
     private static final long STANDING_MILLIS = 50;
 
+    /** Shorter round trips differ mostly by the delays of the event loops. */
+    private static final double MIN_INTERREGIONAL_MILLIS = 3;
+
     private final ShardContext context;
     private final Int2ObjectHashMap<RaftMessage.StoredNotice> noticesBySender = new Int2ObjectHashMap<>();
     private RaftMessage.@Nullable CommitRequest request;
@@ -22,16 +27,25 @@ final class DelegatedCommit {
     private long announcedIndex;
 
     private long requestMillis;
+    private int leaderId;
 
     DelegatedCommit(ShardContext context) {
         this.context = context;
     }
 
-    void onRequest(RaftMessage.CommitRequest received) {
-        if (request == null || !request.followerIds().equals(received.followerIds())) {
+    /** Returns whether a peer at {@code roundTripMillis} shares this node's region, if a peer at {@code distantMillis} does not. */
+    static boolean isInRegion(double roundTripMillis, double distantMillis) {
+        return distantMillis >= MIN_INTERREGIONAL_MILLIS && 2 * roundTripMillis < distantMillis;
+    }
+
+    void onRequest(int senderId, RaftMessage.CommitRequest received) {
+        if (request == null
+                || request.nearCount() != received.nearCount()
+                || !request.followerIds().equals(received.followerIds())) {
             announcedIndex = 0;
         }
         request = received;
+        leaderId = senderId;
         requestMillis = context.getNowMillis();
     }
 
@@ -50,7 +64,7 @@ final class DelegatedCommit {
             announcedIndex = storedIndex;
             RaftMessage notice =
                     new RaftMessage.StoredNotice(context.shard(), request.term(), request.leaderBootId(), storedIndex);
-            for (int nodeId : request.followerIds()) {
+            for (int nodeId : selectReceivers(request)) {
                 if (nodeId != context.getNodeId()) {
                     context.send(nodeId, notice);
                 }
@@ -64,6 +78,31 @@ final class DelegatedCommit {
                 log.commitThrough(index);
             }
         }
+    }
+
+    /**
+     * Returns the followers to which a notice is no detour, possibly with this one. A notice from the leader's region, or within another, arrives with
+     * the request. Any other takes as long as an acknowledgement, and is sent only if those cannot complete a majority.
+     */
+    private List<Integer> selectReceivers(RaftMessage.CommitRequest request) {
+        List<Integer> followerIds = request.followerIds();
+        if (!request.hasSpareFollowers()) {
+            return followerIds;
+        }
+        List<Integer> distantIds = followerIds.subList(request.nearCount(), followerIds.size());
+        if (!distantIds.contains(context.getNodeId())) {
+            return distantIds;
+        }
+        Peers peers = context.getPeers();
+        double leaderRoundTripMillis = peers.getMinRoundTripMillis(leaderId);
+        List<Integer> regionIds = new ArrayList<>(distantIds.size());
+        for (int nodeId : distantIds) {
+            if (nodeId == context.getNodeId()
+                    || isInRegion(peers.getMinRoundTripMillis(nodeId), leaderRoundTripMillis)) {
+                regionIds.add(nodeId);
+            }
+        }
+        return request.nearCount() + regionIds.size() >= request.requiredCount() ? regionIds : distantIds;
     }
 
     /** Returns the highest index that this replica has fsynced, and enough other followers of {@code request} to reach its count. */
