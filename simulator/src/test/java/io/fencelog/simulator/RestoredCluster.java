@@ -225,19 +225,13 @@ final class RestoredCluster {
                 id.shard(),
                 record.idempotencyKey() == null
                         ? new Command.Resolve(SessionId.of(id), id.sequence(), 1)
-<<<<<<< HEAD
-                        : new IdempotencyKey(record.key(), record.idempotencyKey(), record.createdAtMillis())
-                                .createResolve());
+                        : new IdempotencyKey(record.key(), record.idempotencyKey(), createdAtMillis).createResolve());
     }
 
     Reply callShard(int shard, Request request) {
         ClientProcess client = new ClientProcess(simulation.context, simulation.cluster, ClientOptions.DEFAULT);
         CompletableFuture<Reply> reply = new CompletableFuture<>();
         client.core.call(shard, request, reply::complete);
-=======
-                        : new IdempotencyKey(record.key(), record.idempotencyKey(), createdAtMillis).createResolve(),
-                reply::complete);
->>>>>>> main
         simulation.pollUntil("call-answered", reply::isDone);
         client.kill();
         return reply.join();
