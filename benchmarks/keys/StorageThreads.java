@@ -22,7 +22,7 @@ final class StorageThreads {
                 completions::add,
                 createExecutor("wal"),
                 createExecutor("segment-writer"),
-                createExecutor("snapshot-writer"),
+                PausableExecutor.withoutPauses(createExecutor("snapshot-writer")),
                 PausableExecutor.withoutPauses(createExecutor("state-writer")),
                 createExecutor("reader"),
                 Stream.generate(() -> createExecutor("key-reader"))

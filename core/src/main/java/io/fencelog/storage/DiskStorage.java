@@ -354,6 +354,7 @@ public final class DiskStorage implements Storage, AutoCloseable {
         compactor.tick(nowMillis, space.selectPolicy());
         context.scheduler.tick();
         context.snapshotPacer.updateRate();
+        context.keyFlushPacer.updateRate();
         flush();
     }
 

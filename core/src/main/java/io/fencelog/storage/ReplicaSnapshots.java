@@ -7,7 +7,7 @@ import io.fencelog.raft.InvariantViolationError;
 import io.fencelog.raft.LogBase;
 import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
-import io.fencelog.storage.file.SnapshotPacer;
+import io.fencelog.storage.file.WritePacer;
 import io.fencelog.storage.snapshot.SharedSnapshot;
 import io.fencelog.storage.snapshot.SnapshotFile;
 import io.fencelog.storage.snapshot.SnapshotInfo;
@@ -35,7 +35,7 @@ final class ReplicaSnapshots {
     /** The snapshot that callers see. It follows a saved snapshot once the manifest is durable. */
     private @Nullable SharedSnapshot publishedSnapshot;
 
-    private SnapshotPacer.@Nullable Job snapshotJob;
+    private WritePacer.@Nullable Job snapshotJob;
 
     ReplicaSnapshots(ReplicaParts parts, ReplicaLifecycle lifecycle) {
         this.parts = parts;

@@ -333,7 +333,7 @@ final class StorageFixture implements TimeSource {
                         addQueue(),
                         addQueue(),
                         addQueue(),
-                        addQueue(),
+                        PausableExecutor.withoutPauses(addQueue()),
                         PausableExecutor.withoutPauses(addQueue()),
                         addQueue(),
                         Stream.generate(this::addQueue).limit(keyReaderCount).toList());

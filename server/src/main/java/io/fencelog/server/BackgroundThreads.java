@@ -80,8 +80,8 @@ final class BackgroundThreads implements AutoCloseable {
                 eventLoop,
                 createSerialExecutor("wal"),
                 createSerialExecutor("segment-writer"),
-                createSerialExecutor("snapshot-writer"),
-                new PausableExecutor(createSerialExecutor("state-writer"), BackgroundThreads::sleepWhilePositive),
+                createPausableExecutor("snapshot-writer"),
+                createPausableExecutor("state-writer"),
                 new ThrottledExecutor(createSerialExecutor("reader"), eventLoop, isLoopHalted),
                 Stream.generate(() -> createSerialExecutor("key-reader"))
                         .limit(KEY_READER_COUNT)
@@ -123,6 +123,10 @@ final class BackgroundThreads implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+    }
+
+    private PausableExecutor createPausableExecutor(String name) {
+        return new PausableExecutor(createSerialExecutor(name), BackgroundThreads::sleepWhilePositive);
     }
 
     private static void sleepWhilePositive(LongSupplier remainingNanos) {

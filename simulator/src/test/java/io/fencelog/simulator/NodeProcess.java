@@ -319,8 +319,8 @@ final class NodeProcess {
                 this::postStorageCompletion,
                 createDiskThread(),
                 createDiskThread(),
-                createDiskThread(),
-                new PausableExecutor(createDiskThread(), remainingNanos -> diskTask.addPause(remainingNanos)),
+                createPausableThread(),
+                createPausableThread(),
                 createDiskThread(),
                 List.of(
                         createDiskThread(() -> keyReaderHangCount == 0),
@@ -367,6 +367,10 @@ final class NodeProcess {
         return context.drawDelay(
                         outlier ? DISK_OUTLIER_MICROS : context.profile().diskMicros())
                 + machine.disk.getExtraDelayMicros();
+    }
+
+    private PausableExecutor createPausableThread() {
+        return new PausableExecutor(createDiskThread(), remainingNanos -> diskTask.addPause(remainingNanos));
     }
 
     private Executor createDiskThread() {

@@ -162,7 +162,10 @@ public final class DiskScheduler {
         return switch (kind.limit) {
             case NONE -> bytesPerSecond;
             case TRANSFER -> Math.min(bytesPerSecond, limitShare * transferBytesPerSecond);
-            case CONGESTION -> bytesPerSecond * getCongestionFactor();
+            case CONGESTION ->
+                Math.max(
+                        bytesPerSecond * getCongestionFactor(),
+                        kind == DiskWork.KEY_FLUSH ? followedRate.getBytesPerSecond() / 2 : 0);
         };
     }
 

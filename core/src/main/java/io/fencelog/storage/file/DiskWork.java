@@ -9,6 +9,8 @@ public enum DiskWork {
     HISTORY_FETCH(256, Limit.TRANSFER),
     /** A snapshot that only shortens the next restart. */
     SNAPSHOT(16, Limit.CONGESTION),
+    /** Keys are a fraction of the log, and wait on the heap. So flushes keep half of the WAL's rate even on a congested disk. */
+    KEY_FLUSH(16, Limit.CONGESTION),
     KEY_MERGE(16, Limit.CONGESTION),
     DELETION(16, Limit.NONE),
     REWRITE(4, Limit.CONGESTION),

@@ -33,7 +33,8 @@ public final class StorageContext {
     public final FileIds fileIds;
     public final OpenFiles openFiles;
     public final DiskScheduler scheduler;
-    public final SnapshotPacer snapshotPacer;
+    public final WritePacer snapshotPacer;
+    public final WritePacer keyFlushPacer;
     public final DiskMeter meter;
 
     /** Holds {@code ioBytes}. Snapshot writer only. */
@@ -60,10 +61,12 @@ public final class StorageContext {
         this.header = header;
         walWriter = new TaskRunner(executors.wal(), executors.eventLoop());
         segmentWriter = new TaskRunner(executors.segmentWriter(), executors.eventLoop());
-        snapshotWriter = new TaskRunner(executors.snapshotWriter(), executors.eventLoop());
+        snapshotWriter = new TaskRunner(executors.snapshotWriter().executor(), executors.eventLoop());
         stateWriter = new TaskRunner(executors.stateWriter().executor(), executors.eventLoop());
-        snapshotPacer = new SnapshotPacer(
-                time, executors.stateWriter().sleeper(), () -> scheduler.claimRate(DiskWork.SNAPSHOT));
+        snapshotPacer =
+                new WritePacer(time, executors.stateWriter().sleeper(), () -> scheduler.claimRate(DiskWork.SNAPSHOT));
+        keyFlushPacer = new WritePacer(
+                time, executors.snapshotWriter().sleeper(), () -> scheduler.claimRate(DiskWork.KEY_FLUSH));
         reader = new TaskRunner(executors.reader(), executors.eventLoop());
         keyReaders = executors.keyReaders().stream()
                 .map(executor -> new TaskRunner(executor, executors.eventLoop()))
@@ -81,6 +84,7 @@ public final class StorageContext {
     /** Cancels the queued tasks of all executors but the WAL's, and completes once their running tasks have ended. Event loop only. */
     public CompletableFuture<Void> stopBackgroundWork() {
         snapshotPacer.stop();
+        keyFlushPacer.stop();
         return CompletableFuture.allOf(
                 Stream.concat(Stream.of(segmentWriter, snapshotWriter, stateWriter, reader), keyReaders.stream())
                         .map(runner -> runner.stop(() -> {}))

@@ -19,18 +19,18 @@ public record StorageExecutors(
         Executor eventLoop,
         Executor wal,
         Executor segmentWriter,
-        Executor snapshotWriter,
+        PausableExecutor snapshotWriter,
         PausableExecutor stateWriter,
         Executor reader,
         List<Executor> keyReaders) {
-    /** Searches the key index on {@code reader}, and writes snapshots on {@code snapshotWriter} without pauses. */
+    /** Searches the key index on {@code reader}, and writes snapshots and keys on {@code snapshotWriter} without pauses. */
     public StorageExecutors(
             Executor eventLoop, Executor wal, Executor segmentWriter, Executor snapshotWriter, Executor reader) {
         this(
                 eventLoop,
                 wal,
                 segmentWriter,
-                snapshotWriter,
+                PausableExecutor.withoutPauses(snapshotWriter),
                 PausableExecutor.withoutPauses(snapshotWriter),
                 reader,
                 List.of(reader));

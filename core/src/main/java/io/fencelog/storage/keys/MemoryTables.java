@@ -1,5 +1,6 @@
 package io.fencelog.storage.keys;
 
+import io.fencelog.storage.file.WritePacer;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -104,12 +105,19 @@ final class MemoryTables {
         nextFlushMillis = Long.MAX_VALUE;
         MemoryFilter filter = runs.filters.getMemoryFilter();
         boolean hasFilter = filter.blockCount > 0;
+        RunJob.Step step = createStep(table, hasFilter ? filter : null);
+        WritePacer.Job pacerJob = node.context.keyFlushPacer.startJob(0, /* isUrgent= */ node.getBacklogBytes() > 0);
+        RunJob.Step pacedStep = writer -> {
+            writer.paceWrites(pacerJob);
+            return step.addEntries(writer);
+        };
         runs.startJob(table.fromOrdinal, table.getEndOrdinal(), run -> {
                     if (hasFilter) {
                         runs.filters.recordAddedRun(filter, run);
                     }
                 })
-                .runStep(createStep(table, hasFilter ? filter : null), progress -> {
+                .runStep(pacedStep, progress -> {
+                    pacerJob.finish();
                     boolean isPublished = progress == RunJob.Progress.PUBLISHED;
                     nextFlushMillis = isPublished ? 0 : node.context.time.getMonotonicMillis() + FLUSH_RETRY_MILLIS;
                     if (isPublished) {

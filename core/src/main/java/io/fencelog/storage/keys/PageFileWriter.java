@@ -6,8 +6,10 @@ import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.WritePacer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a file of {@link RunPages} in any number of tasks. It is a draft until it is durable. Snapshot writer only. */
 final class PageFileWriter {
@@ -16,12 +18,17 @@ final class PageFileWriter {
     private final StorageContext context;
     private final DiskFile file;
     private int pageCount;
+    private WritePacer.@Nullable Job pacerJob;
 
     PageFileWriter(StorageContext context, ReplicaId replica) throws IOException {
         this.context = context;
         draftName = replica.getFileName(
                 FileName.Kind.KEYDRAFT, context.fileIds.allocateStoredId(FileIds.Creator.SNAPSHOT_WRITER));
         file = context.openFiles.openFile(draftName, Disk.Mode.WRITE_DIRECT);
+    }
+
+    void paceWrites(WritePacer.Job job) {
+        pacerJob = job;
     }
 
     /** Appends {@code contents} up to its limit, starting with a new page. */
@@ -42,7 +49,11 @@ final class PageFileWriter {
     void writeBuffer() throws IOException {
         ByteBuffer buffer = context.snapshotBuffer.flip();
         if (buffer.hasRemaining()) {
-            file.write(buffer, (long) pageCount * Disk.PAGE_BYTES - buffer.remaining());
+            long position = (long) pageCount * Disk.PAGE_BYTES - buffer.remaining();
+            if (pacerJob != null) {
+                pacerJob.awaitTurn(position, buffer.remaining());
+            }
+            file.write(buffer, position);
         }
         buffer.clear();
     }

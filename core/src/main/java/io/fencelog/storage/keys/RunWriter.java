@@ -8,6 +8,7 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.WritePacer;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -40,6 +41,10 @@ final class RunWriter {
         this.seed = Hashing.mix(seed + file.draftName.getFileId());
         entryPagesPerGroup = Math.min(MAX_ENTRY_PAGES_PER_GROUP, context.options.ioBytes() / Disk.PAGE_BYTES);
         groupHashes = new long[entryPagesPerGroup * RunPages.CONTENT_BYTES / KeyEntries.FIXED_BYTES];
+    }
+
+    void paceWrites(WritePacer.Job job) {
+        file.paceWrites(job);
     }
 
     void markAbandonedKeys() {

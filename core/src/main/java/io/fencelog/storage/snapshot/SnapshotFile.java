@@ -11,8 +11,8 @@ import io.fencelog.storage.file.DamagedFileException;
 import io.fencelog.storage.file.FileBytes;
 import io.fencelog.storage.file.FileHeader;
 import io.fencelog.storage.file.FileName;
-import io.fencelog.storage.file.SnapshotPacer;
 import io.fencelog.storage.file.StorageContext;
+import io.fencelog.storage.file.WritePacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -37,7 +37,7 @@ public record SnapshotFile(FileName name, LogBase base, long endOffset, long fil
             LogBase base,
             long endOffset,
             StateMachine.Snapshot state,
-            SnapshotPacer.Job job)
+            WritePacer.Job job)
             throws IOException {
         byte[] membership = base.membership().encode();
         byte[] prefix = new byte[FIXED_BYTES + membership.length];

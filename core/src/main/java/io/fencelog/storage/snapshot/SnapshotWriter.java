@@ -10,9 +10,9 @@ import io.fencelog.storage.disk.DiskFullException;
 import io.fencelog.storage.file.FileIds;
 import io.fencelog.storage.file.FileName;
 import io.fencelog.storage.file.ReplicaId;
-import io.fencelog.storage.file.SnapshotPacer;
 import io.fencelog.storage.file.StorageContext;
 import io.fencelog.storage.file.TaskRunner;
+import io.fencelog.storage.file.WritePacer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -49,7 +49,7 @@ public final class SnapshotWriter {
             LogBase base,
             long endOffset,
             StateMachine.Snapshot state,
-            SnapshotPacer.Job job,
+            WritePacer.Job job,
             Consumer<Optional<SnapshotFile>> callback) {
         FileName name = allocateName();
         TaskRunner.IoSupplier<Optional<SnapshotFile>> task = () -> {

@@ -6,11 +6,11 @@ import java.util.List;
 import java.util.function.DoubleSupplier;
 
 /**
- * Spaces the writes of a node's snapshots at their rate in the {@link DiskScheduler}. A state machine writes its snapshot in one
- * blocking call, which cannot be cut into steps. So the event loop only publishes the rate, and the state writer waits by itself.
+ * Spaces the writes of one kind of {@link DiskWork} whose files are each written in one blocking call, which cannot be cut into steps.
+ * So the event loop only publishes the rate of the {@link DiskScheduler}, and the writing thread waits by itself.
  */
-public final class SnapshotPacer {
-    /** Bounds the time for which a frozen state takes heap: no snapshot waits much longer than this in total. */
+public final class WritePacer {
+    /** Bounds the time for which frozen data takes heap: no file waits much longer than this in total. */
     private static final double MAX_DURATION_SECONDS = 8;
 
     /** A waiting write sees a new rate after this time. */
@@ -23,12 +23,12 @@ public final class SnapshotPacer {
     private volatile double bytesPerSecond = Double.POSITIVE_INFINITY;
     private boolean isStopped;
 
-    /** One snapshot, from its submission until its file is complete. */
+    /** One file, from its submission until it is complete. */
     public final class Job {
         private final long expectedBytes;
         private boolean isUrgent;
 
-        /** The end of the last wait. State writer only. */
+        /** The end of the last wait. Writing thread only. */
         private long turnNanos;
 
         private Job(long expectedBytes, boolean isUrgent) {
@@ -36,7 +36,7 @@ public final class SnapshotPacer {
             this.isUrgent = isUrgent;
         }
 
-        /** Ends the waits of this snapshot, and of those before it. Event loop only. */
+        /** Ends the waits of this file, and of those before it. Event loop only. */
         public void markUrgent() {
             isUrgent = true;
             updateRate();
@@ -48,7 +48,7 @@ public final class SnapshotPacer {
             updateRate();
         }
 
-        /** Blocks until {@code length} bytes may be written at {@code position}. State writer only. */
+        /** Blocks until {@code length} bytes may be written at {@code position}. Writing thread only. */
         public void awaitTurn(long position, int length) {
             double minBytesPerSecond = Math.max(expectedBytes, position) / MAX_DURATION_SECONDS;
             sleeper.sleepWhilePositive(() -> {
@@ -65,7 +65,7 @@ public final class SnapshotPacer {
         }
     }
 
-    SnapshotPacer(TimeSource time, PausableExecutor.Sleeper sleeper, DoubleSupplier scheduledRate) {
+    WritePacer(TimeSource time, PausableExecutor.Sleeper sleeper, DoubleSupplier scheduledRate) {
         this.time = time;
         this.sleeper = sleeper;
         this.scheduledRate = scheduledRate;
