@@ -389,7 +389,8 @@ public final class Node {
             reconciler.reconcile();
             leaderPolicy.balance();
             heartbeats.updatePeers();
-            callScheduler.setRoundTripMillis(peers.getMinRoundTripMillis(), peers.getMeanRoundTripMillis());
+            // A congested disk takes larger frames at the same cost, so the budget covers its wait like a round trip.
+            callScheduler.setRoundTripMillis(peers.getMinRoundTripMillis(), peers.getMeanRoundTripMillis() + environment.storage().getScheduler().getCongestionMillis());
             forwarder.expireCalls();
             clusterClock.compareWithPeers(
                     heartbeats.getPeerIds().stream().filter(peers::isAlive).toList());

@@ -1,5 +1,9 @@
 package io.fencelog.simulator;
 
+import io.fencelog.storage.file.DiskMeter;
+
+import io.fencelog.storage.DiskStorage;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Routing;
@@ -51,8 +55,10 @@ class DiskBandwidthScenarioTest extends LoadScenario {
         ActiveFault limit = cluster.getNode(1).disk.limitBandwidth(LIMITED_BYTES_PER_SECOND);
         events.runFor(4000);
         long indexSum = sumSnapshotIndexes();
+        long snapshotBytes = getWrittenSnapshotBytes();
 
         assertThat(load.measureP99Millis(9000)).isLessThan(60);
+        assertThat(getWrittenSnapshotBytes() - snapshotBytes).isLessThan(5 * SNAPSHOT_BYTES / 2);
         assertThat(sumSnapshotIndexes()).isGreaterThan(indexSum);
         assertThat(sumReplayedBytes()).isGreaterThan(SHARD_COUNT * SNAPSHOT_BYTES);
 
@@ -104,6 +110,10 @@ class DiskBandwidthScenarioTest extends LoadScenario {
     private Replica getOwnReplica(int shard) {
         return cluster.getNode(1).findReplica(shard).orElseThrow();
     }
+
+    private long getWrittenSnapshotBytes() {
+ return ((DiskStorage) cluster.getNode(1).getProcess().storage).getMeter().getWrittenBytes(DiskMeter.Target.SNAPSHOTS);
+}
 
     private long sumSnapshotIndexes() {
         return getShards()

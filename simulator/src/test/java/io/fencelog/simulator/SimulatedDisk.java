@@ -1,5 +1,7 @@
 package io.fencelog.simulator;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
@@ -81,6 +83,13 @@ final class SimulatedDisk {
             bytesPerSecond = Long.MAX_VALUE;
             queueEndMicros = 0;
         };
+    }
+
+    /** Queues one write of {@code writeBytes} after the other, as another program on a disk of limited bandwidth would. */
+    ActiveFault addForeignWriter(EventQueue events, long writeBytes) {
+        AtomicBoolean isWriting = new AtomicBoolean(true);
+        events.repeatWhile(isWriting::get, () -> 1 + queueTransfer(events.getNowMicros(), writeBytes) / EventQueue.MICROS_PER_MILLI, () -> {});
+        return () -> isWriting.set(false);
     }
 
     /** Returns the microseconds until {@code bytes} are on the device. */

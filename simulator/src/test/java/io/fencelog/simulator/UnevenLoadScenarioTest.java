@@ -185,6 +185,25 @@ class UnevenLoadScenarioTest extends LoadScenario {
         assertThat(load.measureP99Millis(1000)).isLessThan(600);
     }
 
+    /** Another program keeps the leader's disk busy, so a call takes about 300 ms. The base of the budget holds 160 of them. */
+    @Test
+    void budgetCoversTheWaitForACongestedDiskThatTheMajorityNeeds() {
+        startCluster(Profile.createForBacklogs(1).withStorageOptions(StorageOptions.forHeap(256 << 20)));
+        crashNodes(List.of(4, 5));
+        load = new OpenLoopLoad(simulation, Routing.LEADER, 3000);
+        checker = new BacklogChecker(simulation, load);
+        load.setRate(SHARD, 2000);
+        events.runFor(500);
+
+        ActiveFault limit = cluster.getNode(1).disk.limitBandwidth(100_000_000);
+        ActiveFault writer = cluster.getNode(1).disk.addForeignWriter(events, 15_000_000);
+        events.runFor(3000);
+
+        assertThat(load.measureP99Millis(1000)).isLessThan(700);
+        writer.heal();
+        limit.heal();
+    }
+
     private void startLoad(Routing routing, int shardRate) {
         startLoad(
                 Profile.createForBacklogs(SHARD_COUNT).withMaxUncommittedBytes(MAX_UNCOMMITTED_BYTES),

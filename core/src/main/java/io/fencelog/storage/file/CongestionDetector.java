@@ -5,7 +5,7 @@ import io.fencelog.protocol.TimeSource;
 /**
  * Finds the part of their rates that deferrable writes may keep, from the time that commits wait for the disk. The factor falls while
  * that wait lasts, and grows back slowly. Every node on a disk sees the same waits, so they yield together without sharing any state.
- * See journal/slow-disks.md. One thread adds samples, and any thread may read the factor.
+ * See journal/slow-disks.md. One thread adds samples, and any thread may read the results.
  */
 final class CongestionDetector {
     /** Leaves snapshots a quarter of the WAL's rate, which bounds the log that a restart replays. */
@@ -31,6 +31,7 @@ final class CongestionDetector {
     private double latencySumNanos;
     private double squaredLatencySum;
     private double previousWaitNanos;
+    private volatile double excessWaitNanos;
     private long periodStartNanos;
     private double baseNanos = Double.POSITIVE_INFINITY;
     private double nextBaseNanos = Double.POSITIVE_INFINITY;
@@ -50,6 +51,11 @@ final class CongestionDetector {
         return Math.min(
                 1, last.factor * Math.pow(2, Math.max(0, time.getMonotonicNanos() - last.nanos) / DOUBLING_NANOS));
     }
+
+    /** Returns how much longer than usual commits waited for an fsync in the last window. */
+    double getExcessWaitMillis() {
+ return excessWaitNanos / 1e6;
+}
 
     /** {@code latencyNanos} is the duration of one write and fsync of the WAL, less the time for its own bytes. */
     void addSample(long latencyNanos) {
@@ -73,6 +79,7 @@ final class CongestionDetector {
             double share = Math.max(STRONGEST_REDUCTION, Math.min(WEAKEST_REDUCTION, limitNanos / lastingWaitNanos));
             reduction = new Reduction(Math.max(MIN_FACTOR, share * getFactor()), nowNanos);
         }
+        excessWaitNanos = Math.max(0, waitNanos - baseNanos);
         previousWaitNanos = waitNanos;
         windowStartNanos = nowNanos;
         sampleCount = 0;

@@ -89,6 +89,11 @@ public final class DiskScheduler {
         return commits.congestion.getFactor();
     }
 
+    /** See {@link CongestionDetector#getExcessWaitMillis}. Thread-safe. */
+    public double getCongestionMillis() {
+ return commits.congestion.getExcessWaitMillis();
+}
+
     /** Returns the rate of work that spaces its writes by itself, and counts that work as active until the next tick. */
     double claimRate(DiskWork kind) {
         getQueue(kind).dueNanos = time.getMonotonicNanos();
