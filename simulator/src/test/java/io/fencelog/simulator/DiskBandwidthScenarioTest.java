@@ -1,15 +1,13 @@
 package io.fencelog.simulator;
 
-import io.fencelog.storage.file.DiskMeter;
-
-import io.fencelog.storage.DiskStorage;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.Routing;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.SnapshotSaver;
+import io.fencelog.storage.DiskStorage;
+import io.fencelog.storage.file.DiskMeter;
 import io.fencelog.storage.file.StorageOptions;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,8 +110,10 @@ class DiskBandwidthScenarioTest extends LoadScenario {
     }
 
     private long getWrittenSnapshotBytes() {
- return ((DiskStorage) cluster.getNode(1).getProcess().storage).getMeter().getWrittenBytes(DiskMeter.Target.SNAPSHOTS);
-}
+        return ((DiskStorage) cluster.getNode(1).getProcess().storage)
+                .getMeter()
+                .getWrittenBytes(DiskMeter.Target.SNAPSHOTS);
+    }
 
     private long sumSnapshotIndexes() {
         return getShards()

@@ -54,8 +54,8 @@ final class CongestionDetector {
 
     /** Returns how much longer than usual commits waited for an fsync in the last window. */
     double getExcessWaitMillis() {
- return excessWaitNanos / 1e6;
-}
+        return excessWaitNanos / 1e6;
+    }
 
     /** {@code latencyNanos} is the duration of one write and fsync of the WAL, less the time for its own bytes. */
     void addSample(long latencyNanos) {

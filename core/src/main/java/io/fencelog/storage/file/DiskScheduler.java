@@ -91,8 +91,8 @@ public final class DiskScheduler {
 
     /** See {@link CongestionDetector#getExcessWaitMillis}. Thread-safe. */
     public double getCongestionMillis() {
- return commits.congestion.getExcessWaitMillis();
-}
+        return commits.congestion.getExcessWaitMillis();
+    }
 
     /** Returns the rate of work that spaces its writes by itself, and counts that work as active until the next tick. */
     double claimRate(DiskWork kind) {
