@@ -7,13 +7,13 @@ import io.fencelog.protocol.RecordBatch;
 /** Passes the records of one entry to {@link StateMachine#prefetch} in groups, which span batches: most have one record. */
 final class RecordPrefetcher {
     private static final int GROUP_RECORDS = 64;
-    private static final CommandCursor NO_COMMANDS = new CommandCursor(new byte[0]);
 
     private final StateMachine machine;
     private final MutableRecordView view;
 
     private final RecordBatch batch = new RecordBatch();
-    private CommandCursor commands = NO_COMMANDS;
+    private final CommandCursor noCommands = new CommandCursor(new byte[0]);
+    private CommandCursor commands = noCommands;
     private int announcedCount;
 
     RecordPrefetcher(StateMachine machine, MutableRecordView view) {
@@ -27,7 +27,7 @@ final class RecordPrefetcher {
     }
 
     void releaseEntry() {
-        commands = NO_COMMANDS;
+        commands = noCommands;
         batch.releaseArray();
     }
 
