@@ -27,3 +27,7 @@ The host withheld 47% of one surviving server's time, and up to 15% of the other
 - **Packets cost more than the product.** A server's process used 1.8 cores, and its kernel and tunnels 2.2.
 
 With `preferredLeaderZone` and one generator in that region, 25,000 transfers/s had a p50 of 31.1 ms and a p99 of 55, in one run of 55 s: 4.0 ms between client and node, 1.9 until the proposal, 23.0 of replication and 3.1 of confirmation.
+
+## With paced writes and earlier refusal
+
+**Question.** Do [paced background writes](slow-disks.md), the rules for a needed disk, fewer packets and the client's earlier refusal shorten the steady tail, and end the collapse under the same limits?
