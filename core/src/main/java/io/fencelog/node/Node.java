@@ -151,8 +151,11 @@ public final class Node {
             parts.reconciler.reconcile();
             parts.leaderPolicy.balance();
             parts.heartbeats.updatePeers();
+            // A congested disk takes larger frames at the same cost, so the budget covers its wait like a round trip.
             parts.callScheduler.setRoundTripMillis(
-                    parts.peers.getMinRoundTripMillis(), parts.peers.getMeanRoundTripMillis());
+                    parts.peers.getMinRoundTripMillis(),
+                    parts.peers.getMeanRoundTripMillis()
+                            + parts.environment.storage().getScheduler().getCongestionMillis());
             parts.forwarder.expireCalls();
             parts.clusterClock.compareWithPeers(parts.heartbeats.getPeerIds().stream()
                     .filter(parts.peers::isAlive)

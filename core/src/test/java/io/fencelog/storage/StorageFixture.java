@@ -336,7 +336,7 @@ final class StorageFixture implements TimeSource {
                         addQueue(),
                         addQueue(),
                         addQueue(),
-                        addQueue(),
+                        PausableExecutor.withoutPauses(addQueue()),
                         PausableExecutor.withoutPauses(addQueue()),
                         addQueue(),
                         Stream.generate(this::addQueue).limit(keyReaderCount).toList());
