@@ -15,6 +15,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
 - [Fewer bytes per key](key-writes.md)
+- [What apply costs per transfer](apply-cost.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)

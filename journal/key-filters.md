@@ -118,6 +118,23 @@ The method is that of C, with 4 million keys per load, on commit `c03e3bab` for 
 **The ratio of the medians is 87%, so the goal of 90% is not shown.** The runs differ by more than that gap. Both nodes are twice as fast as with C's commit, mostly through
 [batches](keyed-batches.md). Age adds 0.15 ms to the p50, and nothing measurable to the tail. The capacity while filters are first built, and with too small a page cache, was not measured again.
 
+## What an aged node still computes
+
+async-profiler sampled an aged node with 240 million keys and a new one while each stored 4 million keys, on 14 processors of a busy machine. Each pair ran once, ten minutes apart.
+
+| µs per key | aged | new | aged, after | new, after |
+| --- | --- | --- | --- | --- |
+| event loop | 1.86 | 1.56 | 1.27 | 1.37 |
+| key readers | 2.63 | 0.03 | 1.53 | 0.06 |
+| of which `pread` | 1.14 | | 0.89 | |
+
+- **Half of the loop's extra time was the cache miss in the memory filter**, which is at its largest in an aged node. A key that needs the disk filter goes to a reader anyway, so the reader now tests both.
+  A filter job therefore waits for the earlier searches before it clears reused memory. Without that, a delayed search would answer "absent" for a stored key, as `KeyFilterTest` shows.
+- **All 32 readers ran although every page was cached.** A reader's first search after its wake-up was slow enough to count as a device read, which woke the next reader. Only the reader that began a batch now times searches, from its second on.
+
+The index by itself, on three oversubscribed processors, confirms the first change: 200 ns per absent key on the loop instead of 330 to 370. **It shows no gain from the second**: the readers took 3.2 to 4.0 µs either way,
+probably because preemption also counts as a device read. With evicted files, both versions looked up 59,000 to 69,000 keys per second, with 0.97 to 0.98 device reads each. The heap of the idle process was 12 MB.
+
 ## What stands in the way
 
 - **The read of a cached page.** On a busy machine, with 200 million keys, a node's readers took 4 to 5 µs per new key, and its event loop 2.9 µs instead of 2.5. A `pread` with its checksum takes 1.75 µs by itself, and 1.5 µs for

@@ -150,7 +150,10 @@ public final class LongTable {
             long[] page = directory[directoryIndex];
             int slotCount = stepCounts[directoryIndex] * SLOT_STEP;
             int slot = layout.getHomeSlot(slotCount, hash);
-            sum += page[slot] + page[Math.min(slot + CACHE_LINE_LENGTH, layout.slotLength() * slotCount)];
+            // The header often ends in the cache line after that of the array length.
+            sum += page[SLOT_COUNT]
+                    + page[slot]
+                    + page[Math.min(slot + CACHE_LINE_LENGTH, layout.slotLength() * slotCount)];
         }
         prefetchSink = sum;
     }
