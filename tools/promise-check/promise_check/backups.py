@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from random import Random
 
 from .actor import Actor
-from .cluster import ARCHIVE_LOCATION, Cluster
+from .cluster import ARCHIVE_LOCATION, COMMAND_TIMEOUT_SECONDS, Cluster
 from .final_reads import ShardReader
 from .history import NO_REPLY, Call, History, Restore
 from .ledger import SHARD_COUNT
@@ -23,11 +23,12 @@ class BackupTaker(Actor):
     def run_step(self) -> None:
         cluster, start = self.shared.cluster, time.monotonic()
         option = self.random.choice(["", "--keep-checkpoint"])
-        try:
-            output = cluster.run_command(f"backup create --json --to {cluster.directory / BACKUP_LOCATION} {option}")
-            status, reply = 200, json.loads(output)
-        except RuntimeError as error:
-            status, reply = NO_REPLY, {"error": "backup failed", "message": str(error)}
+        command = cluster.build_command(f"backup create --json --to {cluster.directory / BACKUP_LOCATION} {option}")
+        result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
+        reply = json.loads(result.stdout or "{}")
+        # After a trim between two backups, the command exits with 1 for good, but its backups must still restore.
+        is_complete = "backup" in reply and all("trimmed between two backups" in text for text in reply["problems"])
+        status, reply = (200, reply) if is_complete else (NO_REPLY, {"error": "backup failed", "message": result.stderr})
         cluster.history.calls.append(Call("backup", 0, start, time.monotonic(), {"location": BACKUP_LOCATION}, status, reply))
         self.shared.stopped.wait(self.random.uniform(2, 10))
 
