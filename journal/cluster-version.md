@@ -23,11 +23,11 @@ Release 0.6.0 has only version 1, so nothing in it behaves differently. Its part
 
 ## Evidence
 
-`tools/upgrade-check/rolling_check.py` runs four nodes under session, keyed and HTTP clients that never restart. A test build adds version 2, with a higher wire version, replicated format and directory format.
-The check rolls it out, sees the finalization refused halfway, takes two nodes back, rolls it out again, and finalizes. The previous release then stops on an upgraded directory and on an empty one. Every payment is paid once.
+`tools/upgrade-check/rolling_check.py` runs four nodes under session, keyed and HTTP clients that never restart. A test build adds version 2, with a higher wire version, replicated format and directory format, and raises the ledger's machine version.
+The check rolls it out, sees the finalization refused halfway, takes two nodes back, rolls it out again, and finalizes. The previous release then stops on an upgraded directory and on an empty one, and a build with only the earlier ledger halts its replicas. Every payment is paid once.
 
 ## What remains
 
-- The test build has no new message, rule or machine version, so it proves the mechanism and not a later release's use of it. No test covers the wait of machine versions.
+- The test build has no new message or rule, so it proves the mechanism and not a later release's use of it.
 - Backups are outside the cluster version, because a command writes them. The manual upgrades that command last.
 - A new cluster starts at version 1. The first release with a version 2 should found clusters there, without putting it into the seed metadata of a node that starts empty.
