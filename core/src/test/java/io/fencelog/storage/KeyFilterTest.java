@@ -2,6 +2,7 @@ package io.fencelog.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.Version;
 import io.fencelog.api.table.Hashing;
 import io.fencelog.protocol.KeyId;
 import io.fencelog.protocol.KeyTimes;
@@ -13,6 +14,7 @@ import io.fencelog.storage.keys.KeyLookup;
 import io.fencelog.storage.keys.KeyTransfer;
 import io.fencelog.storage.keys.PayloadHash;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -21,8 +23,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The filters over all runs of a replica. The budget holds about 1,200 keys of one replica. */
-class KeyFilterTest extends KeyStorageTestBase {
+public class KeyFilterTest extends KeyStorageTestBase {
     private static final int NEW_KEY_COUNT = 2000;
+    private static final int FIXTURE_KEY_COUNT = 2500;
 
     private IntFunction<KeyId> idFunction = KeyFilterTest::createRandomId;
 
@@ -31,6 +34,29 @@ class KeyFilterTest extends KeyStorageTestBase {
         node.keyReaderCount = 3;
         node.stop();
         restart(0);
+    }
+
+    /** The only argument is the directory in which to replace the ZIP file of the current release. */
+    public static void main(String[] arguments) throws IOException {
+        KeyFilterTest writer = new KeyFilterTest();
+        writer.storeKeys(0, FIXTURE_KEY_COUNT);
+        writer.node.stop();
+        DiskArchives.writeArchive(writer.node.disk, Path.of(arguments[0], "key-filters-" + Version.CURRENT + ".zip"));
+    }
+
+    /** Later releases must pass with the same ZIP file: a filter that is read with another hash function excludes stored keys. */
+    @Test
+    void storedFiltersOfRelease060ExcludeNoKey() throws IOException {
+        node.disk = DiskArchives.readArchive("key-filters-0.6.0.zip");
+        List<String> diskFilters = node.listFiles("diskfilter_");
+        assertThat(diskFilters).hasSize(1);
+        assertThat(node.listFiles("memoryfilter_")).isNotEmpty();
+
+        restart(FIXTURE_KEY_COUNT);
+        node.runMillis(3000);
+
+        assertKeys(FIXTURE_KEY_COUNT);
+        assertThat(node.listFiles("diskfilter_")).isEqualTo(diskFilters);
     }
 
     @Test

@@ -3,16 +3,9 @@ package io.fencelog.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.raft.DiskTrust;
-import io.fencelog.storage.disk.Disk;
-import io.fencelog.storage.disk.DiskFile;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
-import java.net.URI;
-import java.nio.ByteBuffer;
-import java.nio.file.Path;
-import java.util.Collections;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,15 +55,8 @@ class WalMigrationTest {
 
     /** The comment of each ZIP entry is the fingerprint of its file. */
     private static MemoryDisk loadDirectory(String resource, int formatVersion) throws IOException {
-        MemoryDisk disk = new MemoryDisk();
-        try (ZipFile zip = new ZipFile(
-                Path.of(URI.create(WalMigrationTest.class.getResource(resource).toString()))
-                        .toFile())) {
-            for (ZipEntry entry : Collections.list(zip.entries())) {
-                try (DiskFile file = disk.open(entry.getName(), Disk.Mode.WRITE)) {
-                    file.write(ByteBuffer.wrap(zip.getInputStream(entry).readAllBytes()), 0);
-                }
-            }
+        MemoryDisk disk = DiskArchives.readArchive(resource);
+        try (ZipFile zip = DiskArchives.openArchive(resource)) {
             for (int copy = 0; copy <= 1; copy++) {
                 Identity stored = Identity.read(disk, copy).orElseThrow();
                 new Identity(stored.clusterId(), stored.nodeId(), stored.generation(), stored.salt(), formatVersion)

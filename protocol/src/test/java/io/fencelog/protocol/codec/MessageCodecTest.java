@@ -117,7 +117,7 @@ class MessageCodecTest {
         assertThat(describeWithoutArrays(actual)).isEqualTo(describeWithoutArrays(expected));
     }
 
-    private static String describeWithoutArrays(Message message) {
+    static String describeWithoutArrays(Object message) {
         return message.toString().replaceAll("\\[B@\\p{XDigit}+(, offset=\\d+(?=, length))?", "");
     }
 

@@ -114,9 +114,9 @@ public final class FormatFixtureWriter {
     static void writeArchive(Path directory, Path archive) throws IOException {
         try (ZipOutputStream output =
                         new ZipOutputStream(Files.newOutputStream(archive, StandardOpenOption.CREATE_NEW));
-                Stream<Path> files = Files.list(directory)) {
+                Stream<Path> files = Files.walk(directory).filter(Files::isRegularFile)) {
             for (Path file : files.sorted().toList()) {
-                output.putNextEntry(new ZipEntry(file.getFileName().toString()));
+                output.putNextEntry(new ZipEntry(directory.relativize(file).toString()));
                 Files.copy(file, output);
             }
         }

@@ -9,23 +9,29 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.testkit.EmbeddedCluster;
 import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
+import java.util.List;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import tools.jackson.databind.JsonNode;
 
-/** Opens the random and time-ordered keys that release 0.5.0 stored. Later releases must pass with the same ZIP files. */
+/** Opens the random and time-ordered keys that releases stored. Later releases must pass with the same ZIP files. */
 class KeyRunFixtureTest {
-    @Test
-    void dataDirectoryKeepsEveryVerdict() throws Exception {
-        try (EmbeddedCluster cluster = ReleasedDirectoryTest.startOnFixture("key-runs-0.5.0.zip")) {
+    static final List<String> RELEASES = List.of("0.5.0", "0.6.0");
+
+    @ParameterizedTest
+    @FieldSource("RELEASES")
+    void dataDirectoryKeepsEveryVerdict(String release) throws Exception {
+        try (EmbeddedCluster cluster = ReleasedDirectoryTest.startOnFixture("key-runs-" + release + ".zip")) {
             checkVerdicts(JsonClient.of(cluster, 1));
         }
     }
 
-    @Test
-    void restoredBackupKeepsEveryVerdict(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @FieldSource("RELEASES")
+    void restoredBackupKeepsEveryVerdict(String release, @TempDir Path directory) throws Exception {
         try (EmbeddedCluster cluster = ReleaseFixtureTest.startOnBackup(
-                ReleaseFixtureTest.openVerifiedBackup("key-runs-backup-0.5.0.zip", directory))) {
+                ReleaseFixtureTest.openVerifiedBackup("key-runs-backup-" + release + ".zip", directory))) {
             checkVerdicts(JsonClient.of(cluster, 1));
         }
     }

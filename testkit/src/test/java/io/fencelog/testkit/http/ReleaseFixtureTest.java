@@ -23,13 +23,13 @@ import tools.jackson.databind.JsonNode;
 
 /** Opens the data directories and the backups that releases wrote. Later releases must pass with the same ZIP files. */
 class ReleaseFixtureTest {
-    static final List<String> RELEASES = List.of("0.4.0", "1e01aa45", "0.5.0");
+    static final List<String> RELEASES = List.of("0.4.0", "1e01aa45", "0.5.0", "0.6.0");
 
     @ParameterizedTest
     @FieldSource("RELEASES")
     void opensDataDirectory(String release) throws Exception {
         try (EmbeddedCluster cluster = ReleasedDirectoryTest.startOnFixture("data-directory-" + release + ".zip")) {
-            checkContents(JsonClient.of(cluster, 1));
+            checkContents(JsonClient.of(cluster, 1), release);
         }
     }
 
@@ -42,7 +42,7 @@ class ReleaseFixtureTest {
         assertThat(records).map(LogRecord::offset).containsExactly(0L, 1L, 2L, 3L, 4L);
 
         try (EmbeddedCluster cluster = startOnBackup(backups)) {
-            checkContents(JsonClient.of(cluster, 1));
+            checkContents(JsonClient.of(cluster, 1), release);
         }
     }
 
@@ -64,12 +64,16 @@ class ReleaseFixtureTest {
         return cluster;
     }
 
-    private static void checkContents(JsonClient node) throws InterruptedException {
+    private static void checkContents(JsonClient node, String release) throws InterruptedException {
         checkPayments(node, "early", 2);
         checkPayments(node, "late", 4);
         node.call("GET /v1/ledger/accounts/1").assertAccount(1, 780);
         node.call("GET /v1/ledger/accounts/4").assertAccount(4, 220);
-        node.call("GET /v1/ledger/accounts/4/entries").assertBody("{'account':4,'entries':[],'historyCut':'upgrade'}");
+        boolean hasStatements = RELEASES.indexOf(release) >= RELEASES.indexOf("0.6.0");
+        if (!hasStatements) {
+            node.call("GET /v1/ledger/accounts/4/entries")
+                    .assertBody("{'account':4,'entries':[],'historyCut':'upgrade'}");
+        }
         assertThat(node.call("GET /v1/shards/0/records?from=0").assertSuccess().get("records"))
                 .hasSize(4);
         JsonNode shard = node.call("GET /v1/shards/1").assertSuccess();
@@ -92,10 +96,10 @@ class ReleaseFixtureTest {
                 .hasSize(10);
 
         JsonNode statement = node.call("GET /v1/ledger/accounts/4/entries").assertSuccess();
-        assertThat(statement.required("entries")).hasSize(1);
+        assertThat(statement.required("entries")).hasSize(hasStatements ? 5 : 1);
         assertThat(List.of("/entries/0/balanceAfter", "/entries/0/idempotencyKey", "/historyCut"))
-                .map(field -> statement.at(field).asString())
-                .containsExactly("230", "new", "upgrade");
+                .map(field -> statement.at(field).asString(""))
+                .containsExactly("230", "new", hasStatements ? "" : "upgrade");
     }
 
     /** The transfer with {@code sequence} has the offset before that number, and the keyed one follows it. */

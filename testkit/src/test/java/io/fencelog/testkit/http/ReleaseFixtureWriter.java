@@ -39,6 +39,7 @@ public final class ReleaseFixtureWriter {
             replaceFixture(backupDirectory, arguments[0], "backup");
         }
         KeyRunFixtureWriter.writeFixtures(arguments[0]);
+        LedgerFixtureWriter.writeFixtures(arguments[0]);
     }
 
     private static void writePayments(JsonClient node, String idempotencyKey, int sequence)

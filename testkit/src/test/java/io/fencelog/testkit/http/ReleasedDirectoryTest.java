@@ -56,7 +56,9 @@ class ReleasedDirectoryTest {
     static void extractFixture(String fileName, Path directory) throws IOException {
         try (ZipFile zip = new ZipFile("src/test/resources/" + fileName)) {
             for (ZipEntry entry : Collections.list(zip.entries())) {
-                Files.copy(zip.getInputStream(entry), directory.resolve(entry.getName()));
+                Path file = directory.resolve(entry.getName());
+                Files.createDirectories(file.getParent());
+                Files.copy(zip.getInputStream(entry), file);
             }
         }
     }
