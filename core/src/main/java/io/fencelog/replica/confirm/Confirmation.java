@@ -46,7 +46,10 @@ public final class Confirmation {
 
     public static QueryRunner createQueryRunner(ReplicaContext context) {
         // Twice the window leaves room for repeated checks.
-        return new QueryRunner(2 * UnconfirmedQueries.computeWindowBytes(context), context.time()::getMonotonicMillis);
+        return new QueryRunner(
+                2 * UnconfirmedQueries.computeWindowBytes(context),
+                context.admission().queries,
+                context.time()::getMonotonicMillis);
     }
 
     public void onReport(int senderId, RaftMessage.ResultReport report) {
@@ -72,6 +75,8 @@ public final class Confirmation {
     public void holdReply(Request request, Reply reply, Consumer<Reply> callback) {
         if (request instanceof Request.Query query && UnconfirmedQueries.isOutcome(reply)) {
             unconfirmedQueries.addQuery(query.query(), reply, callback);
+        } else if (request instanceof Request.ReadRecords read && reply instanceof Reply.Value) {
+            unconfirmedReplies.addRecords(read.getMaxOffset(), reply, callback);
         } else {
             unconfirmedReplies.addReply(reply, callback);
         }
