@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import io.fencelog.api.internal.MachineFailures;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.io.IOException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,16 @@ final class SimulatedDisk {
             bytesPerSecond = Long.MAX_VALUE;
             queueEndMicros = 0;
         };
+    }
+
+    /** Queues one write of {@code writeBytes} after the other, as another program on a disk of limited bandwidth would. */
+    ActiveFault addForeignWriter(EventQueue events, long writeBytes) {
+        AtomicBoolean isWriting = new AtomicBoolean(true);
+        events.repeatWhile(
+                isWriting::get,
+                () -> 1 + queueTransfer(events.getNowMicros(), writeBytes) / EventQueue.MICROS_PER_MILLI,
+                () -> {});
+        return () -> isWriting.set(false);
     }
 
     /** Returns the microseconds until {@code bytes} are on the device. */
