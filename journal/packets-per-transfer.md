@@ -95,3 +95,21 @@ The loop's profile is still flat: apply 17%, peers' messages 13%, confirmation 7
 ## On five 4-core machines
 
 **Question.** What does `production` take on the machines that docs/sizing.md recommends, beside the model and 0.5.0, and do paced flushes or polling help there? One machine has neither their round trip nor their cost per packet.
+
+Five virtual machines with one node each, and one 8-core generator, with an idle round trip of 2 ms and mutual TLS. Each run of `production` had 25 s after 25 s of warm-up, and none had a violation.
+The code was de4a4d50, before the client paced its sends. **Each row is one run**, in this order, and the host withheld up to 25% of a server's time.
+
+| | p50 ms | p99 | p99.9 | Withheld from the generator |
+| --- | --- | --- | --- | --- |
+| the model | 3.9 | 12 | 37 | not measured |
+| **default settings** | **20.7** | 59 | 102 | 24% |
+| flushes to a peer at most every 1,000 µs | 23.3 | 90 | 135 | 2% |
+| polling | 25.5 | 112 | 157 | 43% |
+| the model | 5.1 | 35 | 52 | not measured |
+| 0.5.0 | 48.3 | 260 | 349 | 2% |
+| the model | 5.3 | 28 | 48 | not measured |
+
+The median is 4.1 times the model's median run, against 9.5 for 0.5.0 and a goal of 3. Neither switch showed a gain, so both keep their defaults.
+
+With default settings, the mean of 22.7 ms was 6.1 between client and node, 5.1 of forwarding, 7.0 of commit, 3.1 of confirmation and 1.4 in the generator, the client and the queue.
+**That is four round trips where the model has two, and each takes 3 to 7 ms under this load.** A server sent 38,000 to 50,000 TCP segments/s, its tunnels' included, and spent as much time in the kernel as in the product. Leader routing would remove one round trip; it was not run here.
