@@ -80,8 +80,8 @@ final class RecoveryDonor {
 
     private void sendEvictedEntries(Answer answer) {
         long previousIndex = answer.fetch().previousIndex();
-        boolean snapshotRequired = !context.owner().isLogCheaperThanSnapshot(previousIndex);
-        if (snapshotRequired && !context.owner().isLogReplacingSnapshot(previousIndex)) {
+        boolean replacesSnapshot = context.owner().isLogReplacingSnapshot(previousIndex);
+        if (!replacesSnapshot && !context.owner().isLogCheaperThanSnapshot(previousIndex)) {
             sendChunk(answer, EntryDigest.UNKNOWN, true, List.of());
             return;
         }
@@ -91,7 +91,7 @@ final class RecoveryDonor {
             if (stored.size() < 2) {
                 sendChunk(answer, EntryDigest.UNKNOWN, true, List.of());
             } else {
-                sendChunk(answer, EntryDigest.of(stored.get(0)), snapshotRequired, stored.subList(1, stored.size()));
+                sendChunk(answer, EntryDigest.of(stored.get(0)), replacesSnapshot, stored.subList(1, stored.size()));
             }
         });
     }
