@@ -2,6 +2,7 @@ package io.fencelog.node;
 
 import io.fencelog.node.flow.TimeSlice;
 import io.fencelog.protocol.TimeSource;
+import io.fencelog.replica.ApplyDriver;
 import io.fencelog.replica.Replica;
 import io.fencelog.replica.core.ApplyWorkers;
 import java.util.ArrayDeque;
@@ -114,17 +115,19 @@ final class FollowerApplyQueue {
     }
 
     /**
-     * Returns the replicas that a write waits for, or is likely to, in the order in which to apply them. The shortest backlogs come
-     * first, so for each shard, the nodes that finish first are a majority with little to apply.
+     * Returns the replicas that a write waits for, or is likely to, in the order in which to apply them. The first write of a term waits
+     * for the backlogs of earlier ones. The shortest come first, so for each shard, a majority with little to apply finishes first.
      */
     private List<RankedReplica> selectAwaited(Predicate<Replica> isPreferredFollower) {
         List<RankedReplica> awaited = new ArrayList<>();
         for (Replica replica : loopReplicas) {
-            if (replica.getApplyDriver().isAwaitedAsLeader()) {
+            ApplyDriver driver = replica.getApplyDriver();
+            if (driver.isAwaitedAsLeader()) {
                 awaited.add(new RankedReplica(replica, 0));
             } else if (isPreferredFollower.test(replica)) {
-                awaited.add(new RankedReplica(replica, replica.getUnappliedBytes()));
-            } else if (replica.getApplyDriver().isAwaitedForResults()) {
+                long cost = driver.hasBacklogOfEarlierTerm() ? replica.getUnappliedBytes() : Long.MAX_VALUE;
+                awaited.add(new RankedReplica(replica, cost));
+            } else if (driver.isAwaitedForResults() && driver.hasBacklogOfEarlierTerm()) {
                 awaited.add(new RankedReplica(replica, SUBSTITUTE_COST_FACTOR * replica.getUnappliedBytes()));
             }
         }

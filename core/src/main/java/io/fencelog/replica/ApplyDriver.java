@@ -74,6 +74,16 @@ public final class ApplyDriver {
                 : replica.isLeading() && replica.getService() == null;
     }
 
+    /** Returns whether an entry of an earlier term is committed but not applied, as after a restart. */
+    public boolean hasBacklogOfEarlierTerm() {
+        return replica.getUnappliedBytes() > 0
+                && replica.getRaft()
+                                .getLog()
+                                .getBaseAt(replica.getAppliedIndex() + 1)
+                                .term()
+                        < replica.getTerm();
+    }
+
     /** Applies what a reply waits for, until {@code isOver}, and schedules the rest. Returns whether more can follow at once. */
     boolean applyDuringFlush(BooleanSupplier isOver) {
         if (isAwaitedForResults()) {
