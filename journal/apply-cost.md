@@ -1,6 +1,6 @@
 # What apply costs per transfer
 
-Five nodes ran `keys-capacity-random` at 150,000/s, with a million accounts, on 14 processors of a busy machine. async-profiler sampled all five for 10 s, once.
+Five nodes ran `keys-capacity-random` at 150,000/s, with 12 million accounts, on 14 processors of a busy machine. async-profiler sampled all five for 10 s, once.
 Apply and the storing of its results took 3.6 µs per transfer on the five replicas together, which is 0.7 µs on each, credit included. That was 27% of the nodes' processor time.
 
 | Work | µs on five replicas |
@@ -31,4 +31,4 @@ The gain of a whole cluster was not measured.
 
 ## What stands in the way
 
-No other item is above a tenth of apply. The two hashes are part of the replicated format: the digest makes a payload's mismatch impossible to forge, and the message's hash lets replicas confirm it before it leaves.
+No other method is above a tenth of apply. The two hashes are part of the replicated format: the digest makes a payload's mismatch impossible to forge, and the message's hash lets replicas confirm it before it leaves.
