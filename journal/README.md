@@ -11,6 +11,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A keyed append names its sender](keyed-sender.md)
 - [Batches of keyed appends](keyed-batches.md)
 - [What a keyed transfer allocates](keyed-allocation.md)
+- [The capacity with keys and with sessions](keyed-capacity.md)
 - [A stronger compression of entries](record-differences.md)
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)

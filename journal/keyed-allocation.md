@@ -13,13 +13,17 @@ That is 1,600 bytes, or 9%, in one run each. The second run's total was 15,765, 
 
 ## What remains
 
-Most of the rest is copies of the entry and of the credit on each replica, which need buffers with an owner and a lifetime.
+Other changes have since removed the copies in apply, the pairs' arrays and the objects per key. **The five nodes now allocate 5,400 bytes per keyed transfer**, at 400,000/s on 10 shards of 16e639e3, and 6,500 at 120,000/s on 40 shards of cd3b9e24.
+Each figure is one allocation profile of 3 s, by `benchmarks/saturation.py --profile alloc`. The first has these sites:
 
 | bytes | site |
 | --- | --- |
-| 1,600 | `EntrySlice.toEntry`: apply and `RaftLog.getEntry` copy an entry out of the log's chunk, although a cursor could read it there |
-| 1,550 | `MessageQueue.addRow`: a pair's arrays shrink at each acknowledgement, and double again. Keeping them would exceed what the limits count, and gained no speed in an earlier trial |
-| 1,250 | `BlockBuilder`, for the segments |
-| 1,100 | `BundleCodec.decode`, which copies the frame |
-| 950 | `EntryChunk`, the log's own copy |
-| 700 | per key on each replica: `KeyId`, `Settled`, `SettledKey`, the digest and the result, on their way to the index |
+| 1,360 | `EntryChunk`, each replica's log cache |
+| 1,270 | `MessageInput.readBytes`, which copies calls and bundles out of the socket's buffer |
+| 650 | `BlockBuilder` and `BlockArrays`, for the segments |
+| 410 | `EntryCompression`, in both directions |
+| 190 | the results of an entry |
+| 180 | the credits on their way into an entry |
+
+The goal of 3,000 is missed. The first two sites alone take 2,600, and removing either needs buffers whose lifetime the I/O threads, the loop, the WAL and the apply threads agree on. A chunk cannot adopt a bundle's array, which holds other shards' entries too.
+That was not built, because [the collector limits nothing](keyed-capacity.md#wrong-guesses): it takes 0.4 of 45 µs.

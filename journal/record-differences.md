@@ -1,6 +1,6 @@
 # A stronger compression of entries: not kept
 
-**Problem.** On one machine, the disk limits the capacity with keys, and each byte of an entry is written ten times and sent four times.
+**Problem.** On one machine, [the disk limits the capacity with keys](keyed-capacity.md), and each byte of an entry is written ten times and sent four times.
 The [compression](call-cost.md#log-bytes) XORs only the first 64 bytes of each command. It misses the sender at a record's end, all but the first credit of a batch, and that a UUID's 36 characters hold 16 bytes.
 
 [The patch](../experiments/record-differences.patch) XORs every part of a record with the same part of its predecessor, and packs a lower-case UUID. It keeps the coding of runs, and decompresses entries for clients of wire version 4.
