@@ -75,6 +75,20 @@ Five nodes with the optimizing compiler shared 6 processors of a busy machine. `
 The first two rows were measured after the next two. They suggest that **the exemption of a slowdown had made the third row worse**, by exempting slightly overloaded shards whose rate varied. This rule overrides that exemption.
 So its gain is from about 5% to between 0.4 and 4%, which these few runs barely show, and one of three missed the recovery in 1 s. In the last four seconds of the fourth run, the commit rate fell by a third, probably through the machine's other load, and the longest wait rose to 3.8 s.
 
+## With the later rules
+
+Five nodes and `bench` shared 11 processors of a busy machine. It offered 50,000 keyed transfers/s, then 300,000 for 30 s, and 50,000 again. Each row is one run, without a violation.
+
+| [rules for stalled shards](stalled-shards.md) | commits/s during the 30 s | of those, later than 2 s | longest wait, s | seconds to recover |
+| --- | --- | --- | --- | --- |
+| the first version | 147,000 | 6.2% | 10.7 | 1 |
+| with the faster limit beside an overload | 186,000 | 1.0% | 3.2 | **3** |
+
+In the second run, nothing was refused after the first second, and p99 was 672, 147 and 79 ms in the next three. The other load of the machine changed the capacity by half within each run, so no steady rate is known to compare with.
+
+A flood of lookups raised a small client's p50 from 3.5 to 9.3 ms and its p99 from 9 to 32 on the same machine, and one of Resolves to 8.8 and 25, against 41 and 147 beside a flood of appends. Those are single runs of
+[`greedy-client`](lookup-floods.md) on 14 processors, which the greedy client shared.
+
 ## What it does not do
 
 An overload differs from a burst only after about 2 s, and the backlog of those seconds is served first. The longest waits above are those of that backlog, during which its shard admits nothing. In a run at four times the capacity, it lasted 10 s.

@@ -45,3 +45,6 @@ by calculation 600 transfers/s across regions, where it needs 7,500.
 | **A share in proportion to the shard's recent answers** (`AnswerShares`) | Chosen for the budget. It doubles with each round trip, and the shares add up to one budget |
 
 Under an even overload, each shard has its share already, so nothing changes.
+
+In `StalledShardScenarioTest`, two shards of one leader get 1,000 calls/s each, and the followers of one become 300 ms slower. After 4 s, the other has 22 to 26 pending calls on four seeds.
+On one seed, it has 106 without its share of the budget, and 1,509 without that of the window. No run on real processes has shown the effect: in one attempt, the leaders moved away from the slow node, and no shard stalled.
