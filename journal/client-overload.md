@@ -81,7 +81,7 @@ Five nodes and `bench` shared 11 processors of a busy machine. It offered 50,000
 
 | [rules for stalled shards](stalled-shards.md) | commits/s during the 30 s | of those, later than 2 s | longest wait, s | seconds to recover |
 | --- | --- | --- | --- | --- |
-| the first version | 147,000 | 6.2% | 10.7 | 1 |
+| the first version | 146,000 | 6.3% | 10.7 | 1 |
 | with the faster limit beside an overload | 186,000 | 1.0% | 3.2 | **3** |
 
 In the second run, nothing was refused after the first second, and p99 was 672, 147 and 79 ms in the next three. The other load of the machine changed the capacity by half within each run, so no steady rate is known to compare with.
