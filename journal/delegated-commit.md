@@ -133,3 +133,4 @@ Their loops waited for a processor for 43% of the time, and the new build's fast
 
 Delegation shortened `peak` in three series, by 0.11, -0.05 and [0.08 ms](packets-per-transfer.md#each-change-by-itself), the second on a noisy host. It was neutral in `production`, and lost at 120,000/s.
 So a near leader delegates while its threads poll and its commits take under 1.2 ms, which they do only if no loop of a majority is busy. All followers then announce to all.
+The rule is the one for distant followers, so its safety argument is unchanged. 400 default, 20 chaos and 60 rollback seeds passed with every simulated node marked as polling.

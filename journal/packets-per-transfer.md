@@ -81,9 +81,20 @@ The loop's profile is still flat: apply 17%, peers' messages 13%, confirmation 7
 
 **The processor time of `production` cannot be halved at its latency.** Apart from polling, the loops, the I/O threads and the rest work for 3.6, 6.2 and 2.4 cores.
 
+[Whole runs](time-breakdown-0.6.0.md#after-the-changes-of-packets-and-ticks) are still slower than 1e01aa45.
+
+[lazy-flushes.patch](../experiments/lazy-flushes.patch) lets the messages of reads, polls and credits, which no commit waits for, share the next packet to their peer. It was timed once, in `production` for eight seconds per variant, while the host withheld 99 s.
+It was not kept, because the ranges overlap and it should lengthen each read. A quiet run would decide it.
+
+| | p50 ms, with the range of the seconds | packets per transfer |
+| --- | --- | --- |
+| unchanged | 5.8 (5.1 to 8.2) | 5.3 |
+| those messages wait for up to 250 µs | 5.2 (4.0 to 7.3) | 5.1 |
+| for up to 1 ms | 6.8 (3.7 to 10) | 4.2 |
+| all messages wait for up to 125 µs | 5.8 (5.3 to 12) | 4.8 |
+
 | Not built | Why |
 | --- | --- |
-| Messages that no commit waits for start no packet. Those of reads, polls and credits are an estimated 45% | It should shorten a transfer by about 5%, and lengthen each read |
 | The peers' sockets on both I/O threads | A node learns the peer and class of an accepted socket only after it has given it a thread |
 | Followers apply before the commit, which removes the confirmation | A truncated entry would need a rollback of any state machine |
 

@@ -82,6 +82,44 @@ The limit is the model's wait for the same five fsyncs and two hops, without key
 In all twelve runs, the busiest loop computed at most 6 points more than the median one. The worst shard's p99 was at most 1.2 times the overall one up to 150,000/s, and 1.4 to 1.5 times at 300,000/s.
 In `peak`, part of the tail precedes the call: the generator was 2.4 to 2.9 ms late at p99, against 1.7 to 1.9 ms under 0.5.0.
 
+## After the changes of packets and ticks
+
+14ea682d, with [those changes](packets-per-transfer.md) and the inactive switches of [lazy-flushes.patch](../experiments/lazy-flushes.patch), alternated with 1e01aa45 on another machine of the same kind, with the same commands.
+**There were only two rounds, and the host disturbed `production`**, whose second run of 1e01aa45 was cut off by the series' timeout. No run had a violation.
+
+| row | system | p50 | p99 | p99.9 | credit p99 | server cores | steal |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `production` | 14ea682d | 4.9, 16 | 13, 42 | 19, 52 | 23, 76 | 17.3, 12.9 | **65, 130** |
+| | 1e01aa45 | 3.8 | 8.7 | 14 | 17 | 7.4 | 5.6 |
+| `peak` | 14ea682d | 1.74, 1.59 | 7.7, 7.4 | 11, 11 | 12, 11 | 12.0, 12.1 | 11, 0.4 |
+| | 1e01aa45 | 1.15, 1.22 | 4.7, 5.6 | 10, 8.5 | 7.5, 7.7 | 7.3, 7.2 | 0.3, 0.1 |
+| | model | 0.84 | 1.2 | 1.9 | | 3.8 | 0.2 |
+
+**No goal is met, and both rows are slower than 1e01aa45.** The quiet run of `peak` has 1.9 times the model's p50 and 6.0 times its p99.9, about as before, on 12 cores instead of 17.
+So the 12% that alternating seconds showed for it did not appear in these short runs. The host withheld far more from the polling nodes than from 1e01aa45 between them; whether polling causes that was not tested.
+
+The only quiet run of `production` is the one of 48 s that mixed [the variants](packets-per-transfer.md#each-change-by-itself) on 9a576150. In it, the kept ones had a p50 of 2.95 ms.
+
+| | `production`, mixed variants | `peak`, the quiet run above |
+| --- | --- | --- |
+| **the limit:** the model | not run; 0.8 on other machines | 0.84; 1.2 |
+| **the whole wait** | **3.2; 6.7** | **1.6; 7.4** |
+| generator | 0.07; 0.58 | 0.08; 3.3 |
+| client | 0.07; 0.38 | 0.08; 1.6 |
+| round trip | 3.0; 6.2 | 1.4; 5.4 |
+| - network | 0.45 | 0.44 |
+| - queue | 0.01; 0.30 | 0.01; 0.13 |
+| - forwarding | 0.49 | 0 |
+| - proposal | 0.01; 0.18 | 0.01; 0.07 |
+| - replication | **1.35; 2.9** | **0.88; 2.7** |
+| - confirmation | 0.70; 2.4 | 0.14; 1.2 |
+| the median loop computes; sends; waits for input | 72%; 7%; 21% | 56%; 4%; 40% |
+| I/O threads work, in cores | 1.2 | 0.52 |
+| an fsync is in progress | 92% | 88% |
+
+In `peak`, confirmation fell from 0.23 to 0.14 ms, so it explains only a third of the distance to 1e01aa45. Replication alone takes the model's whole wait, and the generator is 3.3 ms late at p99, which is beyond the goal for p99.9 by itself.
+In `production`, [the queues of the peers' I/O threads](packets-per-transfer.md#what-stands-in-the-way) come on top of the loops'.
+
 ## What stands in the way
 
 - **One loop per node is still busy in the keyed rows**, for about 80% of the time in `production` and 90% at 150,000/s. So [each hop waits for the loop's other work](io-threads.md#what-stands-in-the-way), whose profile is flat.
