@@ -170,6 +170,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Measurements of 0.3.0, 0.4.0 and 1e01aa45](earlier-measurements.md)
 - [0.5.0 in development against 0.4.0](redesign-measurements.md)
 - [Release measurements](release-measurements.md)
+- [Checking 0.6.0 from outside](release-checks.md)
 - [What the fixes of 0.5.0 cost at peak](cost-of-correctness-fixes.md)
 
 ## Tests and reviews
