@@ -34,7 +34,11 @@ final class SlowDisk extends ForwardingDisk {
     }
 
     SlowDisk(Disk disk, NodeConfig node) {
-        this(disk, new Throttle(new Control(node.getDiskDelayFile()), new Control(node.getDiskBandwidthFile())));
+        this(
+                disk,
+                new Throttle(
+                        new Control(node.getDiskDelayFile(), "delay", "ms"),
+                        new Control(node.getDiskBandwidthFile(), "bandwidth", "bytes/s")));
     }
 
     /** Reads the control files. A new delay applies to waiting writes too. */
@@ -80,11 +84,15 @@ final class SlowDisk extends ForwardingDisk {
     /** The number in a file. It is 0, which means no fault, if the file is missing or empty. */
     private static final class Control {
         private final Path file;
+        private final String name;
+        private final String unit;
         private volatile long value;
         private String lastError = "";
 
-        Control(Path file) {
+        Control(Path file, String name, String unit) {
             this.file = file;
+            this.name = name;
+            this.unit = unit;
         }
 
         void reloadValue() {
@@ -105,7 +113,7 @@ final class SlowDisk extends ForwardingDisk {
         private void setValue(long newValue) {
             if (newValue != value) {
                 value = newValue;
-                LOG.warn("fault injection: {} is {}", file, newValue);
+                LOG.warn("fault injection: {} sets the disk {} to {} {}", file, name, newValue, unit);
             }
         }
     }
