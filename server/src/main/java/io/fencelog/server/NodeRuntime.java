@@ -53,6 +53,9 @@ final class NodeRuntime implements NodeService {
     private static final int MIN_STATUS_INTERVAL_MILLIS = 50;
     private static final int MAX_STATUS_INTERVAL_MILLIS = 200;
 
+    /** A status is slow to collect with many replicas, and on cold code. The next one waits this many times as long. */
+    private static final int STATUS_DELAY_FACTOR = 50;
+
     private static final long MIN_PEER_BUFFER_BYTES = 8 << 20;
     private static final long MAX_PEER_BUFFER_BYTES = 64 << 20;
 
@@ -87,7 +90,6 @@ final class NodeRuntime implements NodeService {
     private final AtomicBoolean probeQueued = new AtomicBoolean();
     private volatile @Nullable Storage openedStorage;
     private volatile Phase phase = Phase.STARTING;
-    private long statusMillis;
 
     NodeRuntime(
             ClusterConfig config,
@@ -241,13 +243,7 @@ final class NodeRuntime implements NodeService {
     private void runNode(Node node) {
         driver.start(node);
         phase = Phase.RUNNING;
-        publishStatus();
-        // A status takes time in proportion to the replicas, so the interval does too: one millisecond for each.
-        int replicaCount = driver.getNode().getReplicas().size();
-        loop.scheduleGuarded(
-                this::publishStatusIfDue,
-                Math.max(MIN_STATUS_INTERVAL_MILLIS, Math.min(MAX_STATUS_INTERVAL_MILLIS, replicaCount))
-                        * (long) ReplicaSet.computeSweepFactor(replicaCount));
+        repeatStatus();
         sockets.startAccepting();
     }
 
@@ -274,15 +270,21 @@ final class NodeRuntime implements NodeService {
         loop.allowPollingWhile(condition);
     }
 
-    /** A status delays every request behind it, so a loaded node uses the longest interval. */
-    private void publishStatusIfDue() {
-        if (!driver.isLoaded() || TimeSource.SYSTEM.getMonotonicMillis() - statusMillis >= MAX_STATUS_INTERVAL_MILLIS) {
-            publishStatus();
-        }
+    private void repeatStatus() {
+        long startNanos = System.nanoTime();
+        publishStatus();
+        long delayMillis = TimeUnit.NANOSECONDS.toMillis(STATUS_DELAY_FACTOR * (System.nanoTime() - startNanos));
+        // A status delays every request behind it.
+        long minDelayMillis = driver.isLoaded() ? MAX_STATUS_INTERVAL_MILLIS : MIN_STATUS_INTERVAL_MILLIS;
+        long maxDelayMillis = (long) MAX_STATUS_INTERVAL_MILLIS
+                * ReplicaSet.computeSweepFactor(driver.getNode().getReplicas().size());
+        loop.schedule(
+                () -> loop.runGuarded(this::repeatStatus),
+                Math.max(minDelayMillis, Math.min(maxDelayMillis, delayMillis)),
+                TimeUnit.MILLISECONDS);
     }
 
     private void publishStatus() {
-        statusMillis = TimeSource.SYSTEM.getMonotonicMillis();
         status.publishStatus(driver.getNode().getStatus(), phase, clients.getConnectionCount());
     }
 

@@ -100,6 +100,11 @@ public final class EmbeddedCluster implements AutoCloseable {
         return config.nodes().stream().map(node -> getServer(node.id())).collect(Collectors.joining(","));
     }
 
+    /** Connects a transport with default options to all nodes. The caller closes it. */
+    public FencelogTransport connectTransport() {
+        return FencelogClient.builder().servers(getServers()).connectTransport();
+    }
+
     /** Returns the client address of one node, as {@code HOST:PORT}. */
     public String getServer(int nodeId) {
         Endpoints endpoints = config.getNode(nodeId).advertised();

@@ -38,6 +38,9 @@ public final class DivergenceDetector implements StateVerifier {
     /** A fraction of the time between two hash checks, so that every check is reported and compared. */
     private static final int REPORT_INTERVAL_MILLIS = 250;
 
+    /** Keeps the reports of a node with many replicas more frequent than the checks of a leader with few. */
+    private static final int MAX_REPORT_FACTOR = 3;
+
     private final int ownId;
     private final ReplicaSet replicas;
     private final PeerNetwork network;
@@ -143,7 +146,7 @@ public final class DivergenceDetector implements StateVerifier {
         outvoted.tick();
         tiedShards.removeDeletedShards(replicas);
         mismatches.removeDeletedShards(replicas);
-        if (!reportInterval.tryRestart(nowMillis)) {
+        if (!reportInterval.tryRestart(nowMillis, Math.min(MAX_REPORT_FACTOR, replicas.getSweepFactor()))) {
             return;
         }
         problemsByShard.clear();
@@ -158,7 +161,8 @@ public final class DivergenceDetector implements StateVerifier {
                         digest,
                         unconfirmedCopies.contains(replica.getShard()),
                         replica.getMembership().getMajority() == 1 || isReportedByPeer(replica.getShard(), digest),
-                        mismatches.hasMismatch(replica.getShard()));
+                        mismatches.hasMismatch(replica.getShard()),
+                        outvoted.contains(replica.getShard()));
                 if (vote.confirmed() && !vote.replayMismatch()) {
                     checkedIndexes.setIndex(replica.getShard(), digest.index());
                 }
@@ -213,6 +217,13 @@ public final class DivergenceDetector implements StateVerifier {
         return latestReportsByPeer.values().stream()
                 .map(report -> report.votesByShard().get(shard))
                 .anyMatch(vote -> vote != null && vote.digest().equals(digest));
+    }
+
+    /** An earlier check has shown such a peer to be wrong, so its hash makes no tie with a donor and its copy. */
+    private boolean isOutvotedPeer(int peerId, int shard) {
+        PeerMessage.HashReport report = latestReportsByPeer.get(peerId);
+        HashVote vote = report == null ? null : report.votesByShard().get(shard);
+        return vote != null && vote.outvoted();
     }
 
     private OpenHashChecks getChecks(Replica replica) {
@@ -298,7 +309,9 @@ public final class DivergenceDetector implements StateVerifier {
             }
             checks.confirmThrough(digest);
         } else {
-            if (votesByNode.keySet().containsAll(membership.voters()) && !votes.isAnyHashConfirmed()) {
+            if (votesByNode.keySet().containsAll(membership.voters())
+                    && !votes.isAnyHashConfirmed()
+                    && !otherHashesByNode.keySet().stream().allMatch(peerId -> isOutvotedPeer(peerId, shard))) {
                 tiedShards.setMember(shard, true);
             }
             if (otherHashesByNode.size() >= membership.getMajority()) {
