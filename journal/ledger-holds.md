@@ -66,6 +66,18 @@ With [links](ledger-statements.md), three rounds of 300,000 payments on five nod
 `CardCost` then placed ten million holds on one node with a 4 GiB heap and all 40 shards, which shared three busy processors with the client. Its live heap was 1.26 GB, and its state 49% of the limit.
 All expired at once, and the sampled accounts were free after 26 s. At 2,000 transfers/s, p50, p99 and the maximum were 3.5, 72 and 107 ms before, and 23, 75 and 108 ms in the first 9 s of the expiry.
 
+Later, on 14 cores of a busy machine and with 4,000 payments in flight, `CardCost` gave these ratios in the three rounds after the first. The goal is at most 2.5.
+
+| A hold with its capture, in keyed transfers | CPU time | Elapsed time |
+| --- | --- | --- |
+| Five nodes | 1.53, 2.12, 2.29 | 1.79, 2.18, 2.23 |
+| One node | 1.47, 1.91, 2.20 | 2.05, 1.76, 2.46 |
+| One node, again | 2.06, 2.42, 2.15 | 1.79, 2.37, 1.98 |
+
+The ratio rises as the code is compiled, since transfers gain more. Both runs on one node then placed ten million holds in a heap of 4 GiB, where they took 49% of the state limit, and let all expire at once.
+At 2,000 transfers/s, p50, p99 and the maximum were 0.7, 2.8 and 7.5 ms before, and 16, 27 and 40 ms during the expiry, which took 21 s. The other run had 0.8, 8.3 and 19 ms, and 17, 37 and 55 ms.
+The median is an iteration in which all 40 shards release 128 holds each.
+
 ## Under faults
 
 `chaos cards --seed 1 --scale 0.2 --duration 60` failed twice, with 3 and 8 violations of `MINORITY_REFUSAL` and no other. Each was a write that was answered in about a millisecond while three nodes were down,

@@ -79,6 +79,15 @@ The idle machine also alternated three times with a build that has the old table
 ## Capacity with and without links
 
 `benchmarks/ledger.sh . capacity` saturates the nodes. [without-links.patch](../experiments/without-links.patch) is the control.
+On an idle machine with 32 cores, `d0a45d68` and its control alternated three times. Five nodes shared ten cores, and were offered 300,000 keyed transfers/s among 3 million accounts; 12 s were timed after 16 s.
+
+| Committed per second | Run 1 | Run 2 | Run 3 | Median |
+| --- | --- | --- | --- | --- |
+| Without links | 192,373 | 195,382 | 181,890 | 192,373 |
+| With links | 192,015 | 189,093 | 204,056 | 192,015 |
+
+The medians are equal, but the runs of one build differ by 7 to 8%, so this shows only that the cost is not far above the calculated 3%. The control keeps the currencies, settings and holds, [whose cost](ledger-version-2.md#the-cost-for-plain-transfers) is about 1%.
+One earlier pair on 14 cores of a busy machine had 145,230 with links, and 11 elections, against 169,254. One run of the control on the idle machine had 12 elections too.
 
 ## The feed
 
