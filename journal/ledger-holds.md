@@ -71,6 +71,7 @@ Later, on 14 cores of a busy machine and with 4,000 payments in flight, `CardCos
 | A hold with its capture, in keyed transfers | CPU time | Elapsed time |
 | --- | --- | --- |
 | Five nodes | 1.53, 2.12, 2.29 | 1.79, 2.18, 2.23 |
+| Five nodes, with a later build | 1.88, 2.09, 1.87 | 1.83, 1.95, 1.98 |
 | One node | 1.47, 1.91, 2.20 | 2.05, 1.76, 2.46 |
 | One node, again | 2.06, 2.42, 2.15 | 1.79, 2.37, 1.98 |
 

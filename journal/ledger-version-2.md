@@ -73,8 +73,8 @@ cannot share a package, so the server depends on `ledger-client`, whose tests ag
 | 2 | 1,575 | 1,673 |
 | 3 | 1,544 | 1,635 |
 
-That is 3 to 6% of a replica's apply. On five replicas it adds 0.3 to 0.5 µs to about 46 µs per transfer, so about 1% of the capacity by calculation. The leader's search for prerequisite keys is not in these figures,
-and no run has isolated the ledger's effect on a cluster's capacity. Separate processes could not resolve the difference: their medians varied from 1,144 to 1,743 ns.
+That is 3 to 6% of a replica's apply. On five replicas it adds 0.3 to 0.5 µs to about 46 µs per transfer, so about 1% of the capacity by calculation. The leader's search for prerequisite keys is not in these figures.
+Only [the links](ledger-statements.md#capacity-with-and-without-links) have been compared on a cluster. Separate processes could not resolve the difference: their medians varied from 1,144 to 1,743 ns.
 
 The `bench` of 0.5.0, as a client of wire version 4, funded 12 million accounts in the default heap and checked 74,954 transfers without a violation. A node's live heap was then 483 MiB.
 Its command line printed `insufficient_funds` for a frozen account, and its audit passed, with the totals of all currencies added up.
@@ -84,5 +84,17 @@ Its command line printed `insufficient_funds` for a frozen account, and its audi
 A hold is state of the payer's shard under the request ID of its idempotency key, which has 115 bits. Offsets cannot name it, because a recovery reuses them.
 A capture is a payment with a `holdKey`, so its record has all that `recoverMessages` needs. It ends the hold and releases the rest.
 [Holds and their expiry](ledger-holds.md) has the rest.
+
+## A review from outside
+
+The built server was then used through HTTP and the command line, on data of 0.5.0, under a key retention, after a restore, and with each role. A script sent each of 3,305 holds twice, and raced it with two captures, a void and its timeout,
+singly and in batches, through ten kills and pauses. It compared every balance, statement and event with the answers, and found no difference. Reading the code found [one wrong answer](bugs/statement-of-disputed-results.md).
+
+| Gap | Decision |
+| --- | --- |
+| The feed, the audit, a lookup and a Resolve refused `currency` | The first two select by it. A void or a freeze without a currency stays in every selection, since it acts on all. The last two only validate it: a 404 for another currency would hide a verdict |
+| Only transfers and deposits had batches | Every write has one, since captures arrive as a clearing file |
+| `currency: null`, `eur` and `12.0` are refused | Kept. Each error names the field, and a guess could move money in another currency or unit |
+| A consumer that starts after a restore meets no gap, because its checkpoints were restored too | The manual says so. Only the consumer's own store knows what it had received |
 
 [Statements and the feed](ledger-statements.md) have their own entry.
