@@ -76,6 +76,16 @@ The idle machine also alternated three times with a build that has the old table
 | p99 in ms | 10.8, 10.1, 11.2 | 10.2, 10.0, 9.4 |
 | State in MB, of a limit of 566 | 342, 345, 343 | 388, 390, 389 |
 
+## The margin of a statement
+
+Two changes followed. The leader opens each segment once for a chain, and decodes only the selected records. And the chain and the lookups no longer wait for a majority to confirm results that are later than their own records.
+On the idle machine, one run of `d0a45d68` then had a p50 of 6.0 ms, **a p99 of 18.4 ms** and a maximum of 32 ms, where a balance took 0.66 and 3.8 ms. So the median fell by a sixth, and the margin did not grow.
+The cause of that tail is unknown. Two suspects are code that 600 statements of warm-up leave uncompiled, and the scrubs and file closes that share the reader thread.
+
+On a saturated machine, the medians of the three steps were 6.5 ms for the query, 6.7 for the chain and 13 for the keys, as if each cost only its rounds.
+[records-without-round.patch](../experiments/records-without-round.patch) therefore drops the round of the keys, and of the record in a lookup. Its tests pass. It is not applied, because no idle machine has timed it,
+and it makes an exception to the promise that a node without a majority refuses every read.
+
 ## Capacity with and without links
 
 `benchmarks/ledger.sh . capacity` saturates the nodes. [without-links.patch](../experiments/without-links.patch) is the control.

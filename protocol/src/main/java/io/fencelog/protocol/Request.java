@@ -2,7 +2,6 @@ package io.fencelog.protocol;
 
 import io.fencelog.api.Limits;
 import io.fencelog.api.MessageStream;
-import io.fencelog.api.RecordLink;
 import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
@@ -81,11 +80,6 @@ public sealed interface Request
             byte[] bytes = new byte[offsets.size() * Long.BYTES];
             offsets.forEach(LittleEndian.wrap(bytes)::putLong);
             return new ReadRecords(bytes, chainId, maxRecords, maxPayloadBytes);
-        }
-
-        /** Returns whether this names every record by its offset, and no chain. */
-        public boolean isByOffsets() {
-            return chainId == RecordLink.PRIMARY && maxRecords <= offsets.length / Long.BYTES;
         }
 
         /** Returns the highest offset that the answer can have, since links lead backward. The fields must be valid. */

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -485,27 +484,6 @@ class DivergenceScenarioTest extends Scenario {
         assertThat(List.of(append, newRecord)).noneMatch(CompletableFuture::isDone);
         loss.heal();
         assertThat(awaitReply(newRecord)).isInstanceOf(Reply.Value.class);
-    }
-
-    @Test
-    void onlyAnAppliedRecordAtAGivenOffsetIsReadWithoutARound() {
-        commitPayments(2);
-        events.runFor(1000);
-        long lastOffset = getEndOffset() - 1;
-        ActiveFault partition = network.partitionNodes(List.of(1));
-
-        CompletableFuture<Reply> applied = sendCall(1, createRecordRead(lastOffset));
-        List<CompletableFuture<Reply>> others = Stream.of(
-                        createRecordRead(lastOffset + 1),
-                        Request.ReadRecords.of(List.of(lastOffset), RecordLink.PRIMARY, 2, 0),
-                        Request.ReadRecords.of(List.of(lastOffset), LedgerModel.findAccounts(SHARD, 1)[0], 1, 0))
-                .map(request -> sendCall(1, request))
-                .toList();
-
-        assertThat(awaitReply(applied)).isInstanceOf(Reply.Value.class);
-        assertThat(others).map(this::awaitReply).hasOnlyElementsOfType(Reply.Failure.class);
-        assertThat(awaitReply(sendCall(1, createRecordRead(lastOffset)))).isInstanceOf(Reply.Failure.class);
-        partition.heal();
     }
 
     @Test

@@ -64,12 +64,6 @@ public final class ReadQueue {
     private final PageReadQueue pageReads;
     private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
 
-    /**
-     * Reads of applied records by their offsets. Such a record is as final as a verdict, so they need no round. Their callers have the offsets
-     * from a linearizable read, and compare the records' request IDs.
-     */
-    private final Queue<PendingRead> finalRecordReads = new ArrayDeque<>();
-
     /** Separate, so that no other read waits for the voters' answers to queries. */
     private final Queue<PendingRead> smallQueries = new ArrayDeque<>();
 
@@ -110,10 +104,6 @@ public final class ReadQueue {
                 && applied.state.getEndOffset() - read.fromOffset() < IMMEDIATE_RECORD_COUNT
                 && findRefusal(read) == null) {
             addPoll(new Poll(context.getNowMillis() + read.waitMillis(), log.getLastIndex() + 1, read, callback));
-        } else if (request instanceof Request.ReadRecords read
-                && read.isByOffsets()
-                && read.getMaxOffset() < applied.state.getEndOffset()) {
-            finalRecordReads.add(new PendingRead(NO_ROUND, 0, context.time().getMonotonicMillis(), read, callback));
         } else {
             addPendingRead(request, callback);
         }
@@ -121,8 +111,10 @@ public final class ReadQueue {
 
     /** Serves reads until {@code isPaused}, and queries until {@code isWindowFull}. Returns whether polls became due, which the next flush serves or confirms. */
     public boolean serveConfirmed(BooleanSupplier isPaused, BooleanSupplier isWindowFull) {
-        serveReads(pendingReads, isPaused);
-        serveReads(finalRecordReads, isPaused);
+        while (isFirstDue(pendingReads) && !isPaused.getAsBoolean()) {
+            PendingRead read = pendingReads.remove();
+            serve(read.request(), read.callback());
+        }
         serveQueries(isWindowFull);
         if (hasRecordsForPolls() && context.time().getMonotonicNanos() >= nextPollNanos) {
             servePolls();
@@ -162,7 +154,6 @@ public final class ReadQueue {
 
     public void failAll(Reply.Failure failure) {
         pendingReads.forEach(read -> read.callback().accept(failure));
-        finalRecordReads.forEach(read -> read.callback().accept(failure));
         smallQueries.forEach(query -> query.callback().accept(failure));
         largeQueries.forEach(query -> query.callback().accept(failure));
         polls.forEach(poll -> poll.callback().accept(failure));
@@ -170,14 +161,7 @@ public final class ReadQueue {
     }
 
     public int getWaitingCount() {
-        return pendingReads.size() + finalRecordReads.size() + smallQueries.size() + largeQueries.size();
-    }
-
-    private void serveReads(Queue<PendingRead> reads, BooleanSupplier isPaused) {
-        while (isFirstDue(reads) && !isPaused.getAsBoolean()) {
-            PendingRead read = reads.remove();
-            serve(read.request(), read.callback());
-        }
+        return pendingReads.size() + smallQueries.size() + largeQueries.size();
     }
 
     private void serveQueries(BooleanSupplier isWindowFull) {
