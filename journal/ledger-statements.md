@@ -79,7 +79,7 @@ The idle machine also alternated three times with a build that has the old table
 ## The margin of a statement
 
 Two changes followed. The leader opens each segment once for a chain, and decodes only the selected records. And the chain and the lookups no longer wait for a majority to confirm results that are later than their own records.
-On the idle machine, one run of `d0a45d68` then had a p50 of 6.0 ms, **a p99 of 18.4 ms** and a maximum of 32 ms, where a balance took 0.66 and 3.8 ms. So the median fell by a sixth, and the margin did not grow.
+On the idle machine, one run of `d0a45d68` then had a p50 of 6.0 ms, **a p99 of 18.4 ms** and a maximum of 32 ms, where a balance took 0.66 and 3.8 ms. The earlier run had 7.2 and 18.9 ms, and other code changed between the two. So the margin did not grow.
 The cause of that tail is unknown. Two suspects are code that 600 statements of warm-up leave uncompiled, and the scrubs and file closes that share the reader thread.
 
 On a saturated machine, the medians of the three steps were 6.5 ms for the query, 6.7 for the chain and 13 for the keys, as if each cost only its rounds.
