@@ -69,6 +69,22 @@ It is too slow instead: with 30% of its rate per step 2 seeds failed, and with 5
 Two more changes concern returns. A node had to keep up in 30 noisy periods in a row, with a margin wide enough for a slow node that leads one shard. It now compares means (`DelayHistory`), and scales its
 loop's delay by the load that it would add. And a node that `SlownessDetector` had relieved before its backlog lasted half a second got all shards back at once; any delayed period now counts.
 
+## Several shards to one target
+
+One step gave a single target four shards, and after a restart three nodes gave 25 to one cold node within 2 s. That node reported neither a rate nor a delay, because it had answered nothing yet.
+A step now gives a target a quarter of the sender's rate at most. The leaders that a target's heartbeats have gained in the last 600 ms count toward its rate, and its loop's delay stands in for its calls'.
+
+| Attempt | Result |
+| --- | --- |
+| Recent gains also count toward the step's limit | A bare majority has two targets, and shed its load too slowly on two of three seeds |
+| A full target passes the shard to the next | Shards left the preferred zone. They now wait for the next step |
+
+## A test that overloaded its disks
+
+The test of the budget in `UnevenLoadScenarioTest` failed on 2 of 12 scenario seeds. **Wrong guess: the budget's limit of 500 ms.** A trace showed calls that slowed from 240 to 600 ms within 3 s on passing seeds too.
+A frame is at most a quarter of a WAL file, so with files of 2 MiB and 70 ms per task, the disks stored a little less than the 6.2 MB/s that the test offered. With larger files, calls take 200 ms.
+Larger frames were rejected: start-up reads only a quarter of a file to tell whether it is in use.
+
 ## Checks
 
 In the simulator, each reply costs its node processor time, and a node can be slower by a factor. `BacklogChecker` fails a run in which a shard's backlog grows for 4 s while the simulated processor of a replica
@@ -77,7 +93,6 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 ## What remains
 
 - A few clients that send large batches may never have 256 calls waiting, and then no leader moves.
-- The test of the budget in `UnevenLoadScenarioTest`, in which no leader moves, fails on scenario seed 6. On another seed of earlier code, its calls took 550 ms, and the budget covers at most 500.
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.
 - With random routing, a slow node without leaders still forwards its share of the calls.
