@@ -61,6 +61,19 @@ class UnevenLoadScenarioTest extends LoadScenario {
         assertThat(getLedShards(1)).hasSizeLessThan(6);
     }
 
+    /** The heartbeats do not show this delay, so every node counts as backlogged, as on scarce processors. */
+    @Test
+    void slowNodeHandsShardsToPeersWhoseAppendsAreMildlyDelayed() {
+        startLoad(Routing.LEADER, SHARD_RATE / 2);
+        network.delayPackets(packet -> packet.isBetweenNodes() && packet.trafficClass() == TrafficClass.REPLICATION ? 15 : 0);
+        events.runFor(1000);
+
+        cluster.getNode(1).slowdownFactor = 5;
+        events.runFor(2500);
+
+        assertThat(getLedShards(1)).hasSizeLessThan(4);
+    }
+
     @Test
     void twoHotShardsOfOneNodeSeparateAndStayApart() {
         startLoad(Routing.LEADER, 10);

@@ -33,7 +33,7 @@ final class HandoverRule {
     private final LoopClock clock;
     private final LoadMeter meter;
     private final LeaderGains gains = new LeaderGains();
-    private final Map<Integer, Long> backlogMillisByPeer = new HashMap<>();
+    private final Map<Integer, Backlog> backlogsByPeer = new HashMap<>();
 
     /** The rates that this period's handovers add to each target. No report shows them yet. */
     private final Map<Integer, Double> movedRatesByPeer = new HashMap<>();
@@ -43,6 +43,8 @@ final class HandoverRule {
 
     /** The highest recent rate that this node or a peer has led without a backlog. */
     private double provenRate;
+
+    private record Backlog(double delayMillis, long timeMillis) {}
 
     HandoverRule(NodeContext context, LoadMeter meter) {
         clock = context.clock();
@@ -64,8 +66,9 @@ final class HandoverRule {
         raiseProvenRate(ownReport);
         peerReports.forEach((nodeId, report) -> {
             raiseProvenRate(report);
-            if (AppendDelay.of(report).isBacklogged()) {
-                backlogMillisByPeer.put(nodeId, clock.getNowMillis());
+            AppendDelay delay = AppendDelay.of(report);
+            if (delay.isBacklogged() && delay.getTotalMillis() >= 0.75 * getRecentBacklogMillis(nodeId)) {
+                backlogsByPeer.put(nodeId, new Backlog(delay.getTotalMillis(), clock.getNowMillis()));
             }
         });
     }
@@ -105,7 +108,7 @@ final class HandoverRule {
     boolean isWorthwhile(int targetId, double shardRate, boolean isBareMajority, boolean isContinuing) {
         LoadReport target = peerReports.getOrDefault(targetId, LoadReport.IDLE);
         if (!isSlowerThan(AppendDelay.of(target), isBareMajority, isContinuing)
-                || (!isBareMajority && !isContinuing && hasHadRecentBacklog(targetId))) {
+                || (!isBareMajority && !isContinuing && hasSharedBacklog(targetId))) {
             return false;
         }
         double ownRate = meter.getTotalRate() - getMovedRate();
@@ -143,8 +146,14 @@ final class HandoverRule {
         }
     }
 
-    private boolean hasHadRecentBacklog(int nodeId) {
-        return clock.getNowMillis() - backlogMillisByPeer.getOrDefault(nodeId, -SHARED_BACKLOG_MILLIS)
-                < SHARED_BACKLOG_MILLIS;
+    /** On scarce processors every peer has some backlog. One far below this node's shows no common cause. */
+    private boolean hasSharedBacklog(int nodeId) {
+        return 3 * getRecentBacklogMillis(nodeId) > meter.getDelay(LoadMeter.PERIOD_COUNT).getTotalMillis();
+    }
+
+    /** Returns about the longest delay with which {@code nodeId} was backlogged in {@link #SHARED_BACKLOG_MILLIS}, or 0. */
+    private double getRecentBacklogMillis(int nodeId) {
+        Backlog backlog = backlogsByPeer.get(nodeId);
+        return backlog == null || clock.getNowMillis() - backlog.timeMillis >= SHARED_BACKLOG_MILLIS ? 0 : backlog.delayMillis;
     }
 }
