@@ -49,7 +49,15 @@ The simulator runs a task as one event. It records the task's transfers and paus
 With the national workload at a 32nd of its size, and a disk at 2.4 MB/s where 2.7 are needed, p99 in five periods of 4 s fell from 105 to 147 ms to 39 to 49. At 4 MB/s it fell from 50 and 57 to 20 and 29.
 Either half alone misses: `DiskBandwidthScenarioTest` fails with segments in bursts, and without the yield snapshots take 4.0 MB instead of 2.7.
 
-REAL_RESULTS
+On real processes, the node above had its disk limited to 42 MB/s by fault injection, which is about what it wrote without a limit. The figure is the median of the seconds' p99 in ms, and then the worst second's.
+
+| Processors | Before | With the pacing, but the old budget |
+| --- | --- | --- |
+| four, shared with builds; one run each | 299; 1,478 | 87; 367 |
+| the same, with a limit per 100 ms as in a Linux control group; one run and two | 1,200; 3,578 | 113; 328 and 158; 581 |
+| six of their own, three alternating runs; the worst second only | 324, 2,263 and 1,423 | 2,032, 564 and 2,752 |
+
+In the last row, the seconds outside those episodes fell from about 200 to about 70, but the episodes were no shorter. [The budget](#silence-not-slowness) explains them. The pacing of key flushes came in before that row, and was not measured alone.
 
 ## Silence, not slowness
 
@@ -70,4 +78,5 @@ so every merge started a backlog of up to 2.7 s. The disk's excess wait now coun
 
 - No run on separate machines with a limited disk had these changes when this was written.
 - A disk below the rate of the WAL and the segments still builds a backlog, which the clients [serve instead of refusing](national-run.md#what-stands-in-the-way).
+- Deleting segments is suspected of delaying fsyncs on a file system that discards. Only snapshots are deleted in steps.
 - A disk that is permanently slower counts as congested for five to ten minutes.

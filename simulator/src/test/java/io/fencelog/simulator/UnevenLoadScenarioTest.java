@@ -65,7 +65,8 @@ class UnevenLoadScenarioTest extends LoadScenario {
     @Test
     void slowNodeHandsShardsToPeersWhoseAppendsAreMildlyDelayed() {
         startLoad(Routing.LEADER, SHARD_RATE / 2);
-        network.delayPackets(packet -> packet.isBetweenNodes() && packet.trafficClass() == TrafficClass.REPLICATION ? 15 : 0);
+        network.delayPackets(
+                packet -> packet.isBetweenNodes() && packet.trafficClass() == TrafficClass.REPLICATION ? 15 : 0);
         events.runFor(1000);
 
         cluster.getNode(1).slowdownFactor = 5;

@@ -148,12 +148,15 @@ final class HandoverRule {
 
     /** On scarce processors every peer has some backlog. One far below this node's shows no common cause. */
     private boolean hasSharedBacklog(int nodeId) {
-        return 3 * getRecentBacklogMillis(nodeId) > meter.getDelay(LoadMeter.PERIOD_COUNT).getTotalMillis();
+        return 3 * getRecentBacklogMillis(nodeId)
+                > meter.getDelay(LoadMeter.PERIOD_COUNT).getTotalMillis();
     }
 
     /** Returns about the longest delay with which {@code nodeId} was backlogged in {@link #SHARED_BACKLOG_MILLIS}, or 0. */
     private double getRecentBacklogMillis(int nodeId) {
         Backlog backlog = backlogsByPeer.get(nodeId);
-        return backlog == null || clock.getNowMillis() - backlog.timeMillis >= SHARED_BACKLOG_MILLIS ? 0 : backlog.delayMillis;
+        return backlog == null || clock.getNowMillis() - backlog.timeMillis >= SHARED_BACKLOG_MILLIS
+                ? 0
+                : backlog.delayMillis;
     }
 }
