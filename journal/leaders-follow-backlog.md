@@ -92,6 +92,7 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 
 ## What remains
 
+- That a healthy cluster at 25,000 transfers/s moves no leader in ten minutes has not been measured.
 - A few clients that send large batches may never have 256 calls waiting, and then no leader moves.
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.

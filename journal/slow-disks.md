@@ -58,6 +58,7 @@ On real processes, the node above had its disk limited to 42 MB/s by fault injec
 | six of their own, three alternating runs; the worst second only | 324, 2,263 and 1,423 | 2,032, 564 and 2,752 |
 
 In the last row, the seconds outside those episodes fell from about 200 to about 70, but the episodes were no shorter. [The budget](#silence-not-slowness) explains them. The pacing of key flushes came in before that row, and was not measured alone.
+With the new budget, three runs on the four shared processors gave 64; 89, then 86; 6,271, and 64; 91. The second had few slow fsyncs, and coincided with a build of higher priority on its processors, but was not traced.
 
 ## Silence, not slowness
 

@@ -26,6 +26,7 @@ at once. `benchmarks/targets.py chaos:slow-machine` runs it on 8 cores.
 On 8 processors of a machine that ran other clusters on the rest, c0cd6fc8 failed five of six runs: the worst shard's p99 was 385 to 3,129 ms, and up to 61% of its transfers were refused. The nodes and the generator used 6.2 of those processors.
 In a traced run, the first handover came 11 s after the first stop, and ended the refusals at once. The peers' appends took 24 to 65 ms, and from 50 ms on a node counts as backlogged, which kept it from being a target for 3 s.
 That rule now holds only if the peer's delay was over a third of the sender's. A simulated slow node beside such peers hands a shard over within 2.5 s on four of four seeds, against two before.
+The scenario then passed in two of two runs on 8 processors, with a p99 of 336 and 455 ms and no refusal in the measured time. The old rule had passed the traced run on the same processors too, with 84,000 refusals in its warm-up against 35,000 and 25,000 now.
 
 On c0cd6fc8, the trial script passed three times in each mode, on 18 processors. The median second's p99 was 71, 52 and 66 ms at 90,000 transfers/s, and 73, 93 and 78 with distant nodes, where no leader had moved at the end.
 In the local mode, p99 peaked at 183, 792 and 873 ms, and was 60, 73 and 84 in the fourth second, against 37 to 88 in the four seconds before the fault. Later seconds still reached 329, 652 and 381, so twice the control's p99 is not held throughout.
