@@ -49,6 +49,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Disk positions beside a replica that has not recovered](disk-positions.md)
 - [Restart time](restart.md)
 - [The cost of a restart, with the optimizing compiler](restart-cost.md)
+- [The processor budget of a restart](restart-budget.md)
 - [Catch-up: snapshot first, then gaps](catch-up.md)
 - [One chunk transfer](chunk-transfer.md)
 - [What a snapshot install may discard](snapshot-install.md)

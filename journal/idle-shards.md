@@ -71,3 +71,19 @@ Each figure is one run on 14 processors of a busy machine, with a profiler in on
 What stands in the way: the loops are still saturated, at about 300 µs per transfer on all three together. Two thirds of that are paid per entry, in a flat profile, and nearly every transfer and every credit has an entry of its own.
 Each shard also logs a hash check and its receipts every second. The planning of key merges takes 5%, and the scheduler of snapshots, the reports of hashes and the commit marks 6%. `bench` adds up to 8,000 queries a second for its counters.
 About every ten seconds, p50 rises to 1 s, which is not traced. Even at 2,000 transfers/s, p50 was 25 to 34 ms.
+
+### A second profile
+
+On cd3b9e24, with a profiler on 14 processors of a busy machine, the loops were saturated, and 710 shards stalled for over 5 s. Shares are of the loops' time.
+
+| Work | Share | Change from 400 replicas on |
+| --- | --- | --- |
+| per entry: flushes, messages and apply | 62% | a hash check, which is an entry, comes every 5 s instead of every second at 2,000 replicas |
+| ticks of replicas | 9% | a queued replica gets every fifth tick |
+| planning of key merges and filters | 6% | skips intervals; the search after each filter job remains |
+| the totals that `bench` queries every 10 s, with 2,000 pairs in each answer | 5% | none. This is the rise of p50 every ten seconds |
+| status; ticks of delivery; reports of hashes | 3%; 2%; 2% | reports every 750 ms instead of 250 |
+
+With those changes, one such run had no violation, and a p50 of 218 ms at 10,000/s and of 8 to 13 ms at 2,000/s. **The goal is still missed.**
+The profile per entry is flat, and its top frames are first accesses to a replica's objects. Longer intervals of acknowledgements were rejected, because a backlog is spilled after 2 s.
+Only fewer Raft groups than shards would remove the entry per transfer.

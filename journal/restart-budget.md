@@ -1,0 +1,58 @@
+# The processor budget of a restart
+
+## Problem
+
+A restart of five nodes on 8 cores still [exceeded 5 s](bugs/restart-stall-on-eight-cores.md). On cd3b9e24, alone on 8 cores of an otherwise idle virtual machine, `sessions-restart` had its last election
+after 5.5 and 5.3 s, and `keys-restart` failed too. The 8 cores were about 85% busy throughout, so each processor second that is saved anywhere shortens the stall by about 0.14 s.
+
+| Phase of `sessions-restart`, in the second of those runs | First node or shard, s | Last, s |
+| --- | --- | --- |
+| The JVM has bound its ports | 0.7 | 0.9 |
+| The WAL is read | 1.7 | 2.0 |
+| Snapshots and replay | 2.8 | 3.3 |
+| Recovery from peers | 3.6 | 6.2 |
+| Election | 4.1 | 5.3 |
+
+| Threads | Processor seconds in the first 5 s | What they do |
+| --- | --- | --- |
+| `bench` | 10.1 | creates and refuses 300,000 transfers a second, and collects their garbage |
+| C1 | 8.5 | |
+| Event loops | 6.7 | a third applies the WAL's tail; the rest is cold code, in a flat profile |
+| `main`, the WAL's scan, HTTP | 4.8 | a class archive already holds 5,914 of a node's 6,172 classes |
+| Loaders | 3.5 | two thirds replay |
+| Status, writers and logging | 2.6 | |
+
+Nodes with under three processors have no I/O thread and do not poll, and these workloads have no TLS. No reconnect back-off or timeout showed in the logs.
+
+## Method
+
+A script killed all nodes of one cluster every 12 s under the load of `sessions-restart`, and started them 1.5 s later with the next variant. Added log lines gave each shard's first commit, and each node's bytes to replay.
+It ran on 8 processors of a busy machine, whose speed varied twofold. After several kills, `bench` itself takes up to 4 cores to resend refused transfers, so later restarts overstate the stall.
+
+## Changes
+
+| Finding | Change | Effect by itself |
+| --- | --- | --- |
+| C1 compiles a method after 200 calls, when interpreting it has cost a fifth as much | 1,500 calls, on scarce processors only | In alternating restarts, C1 took 4.1 and 4.4 s after 7.3 and 9.4, and the loops up to 0.8 s more |
+| The replay limit was 21 MB, but nodes had 46 to 99 MB to apply at the first kill, and up to 128 later. Snapshots ran one at a time, and each waits for three fsyncs and as many loop iterations, of 50 to 100 ms under overload | Above the limit, snapshots of up to 6 MiB in all start together | With the next row, 17 to 34 MB in nine restarts. Their cost in capacity under overload was not measured |
+| Followers that no reply waited for fell up to 120 MB behind. After the restart, one of them could be the preferred follower, and then the substitutes applied all shards in turns | Awaited followers apply the shortest backlog of an earlier term first; a substitute's counts threefold | Not timed alone. The first version ranked every backlog, so a flood of new entries starved an old tail, which `BacklogScenarioTest` found |
+| Snapshots and status ran on cold code during the elections, for 0.7 s | No snapshot in the first second. A status waits 50 times as long as the last one took | Not timed alone |
+| Restoring a table's page made five passes, and C1 repeats the collector's barrier at each load of a field | One pass over the entries, with local arrays | 12 million accounts take 0.28 to 0.32 s of user time after 0.35 to 0.46. No change with C2 |
+
+With the first four, the last shard's first commit came after 3.5 to 4.2 s in eight of nine restarts, and after 5.3 s in one. Before, three restarts took 3.4, 4.0 and 5.3 s, so these runs show less work, and no proven gain in time.
+
+## What did not help
+
+Each node of a restart had another variant, in rotation over eleven restarts. Cells are a node's share of all five nodes' processor time, in percent.
+
+| Variant | C1 | Loop | Loaders | All threads |
+| --- | --- | --- | --- | --- |
+| **A threshold of 1,500** | 4.0 | 8.1 | 2.4 | 19.9 |
+| 600 | 5.8 | 7.8 | 2.0 | 20.7 |
+| 5,000 | 2.5 | 8.3 | 3.4 | 19.8 |
+| 1,500 with less inlining | 3.4 | 8.6 | 2.7 | 19.8 |
+| 1,500 with the serial collector | 4.0 | 7.9 | 2.4 | 19.8 |
+
+**Wrong guess: that the data was the cost.** With a quarter of the replay, the nodes still take 19 to 23 processor seconds, of which apply is about 3.
+
+**Loading shard by shard was not built.** A reply needs three of five replicas, so it could defer two fifths of 2.4 processor seconds, or 0.13 s. It would let a replica vote and donate while its store is ahead of its state.
