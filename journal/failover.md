@@ -51,6 +51,8 @@ The same two runs at 46ce581, which also has bundles and the new client:
 A pause is at its goal, and a kill misses it. The return got worse. Its longest wait comes 7 s after the restart, about when the warm-up ends and the cold process gets
 its first leader and a fifth of all calls at once. That second had 88 and 66 before. I have not traced the difference.
 
+On f97b9a7c, one run of `fleet-kill` with a million accounts on 32 idle cores had a longest wait of 156 after the kill, and of 151 after the return. Nothing above has changed.
+
 ## On eight cores
 
 In one run of `fleet-kill` the machine was saturated: p50 was 76, and the longest transfer took over 1,500 both before and after the kill. So that row measures the backlog there.

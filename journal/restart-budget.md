@@ -56,3 +56,31 @@ Each node of a restart had another variant, in rotation over eleven restarts. Ce
 **Wrong guess: that the data was the cost.** With a quarter of the replay, the nodes still take 19 to 23 processor seconds, of which apply is about 3.
 
 **Loading shard by shard was not built.** A reply needs three of five replicas, so it could defer two fifths of 2.4 processor seconds, or 0.13 s. It would let a replica vote and donate while its store is ahead of its state.
+
+## Results
+
+**The limit of 5 s is still exceeded, and the goal of 2.5 s is missed.** Three clusters of f97b9a7c ran side by side on an otherwise idle virtual machine, each on 8 of its 32 cores. The host withheld 6 processor seconds in 486 s.
+The checker found no violation but these stalls. A failed row's output was cut after its first violations, so its figures are lower bounds.
+
+| Row | Longest stall of each run, s |
+| --- | --- |
+| `sessions-restart` | at least **5.7, 5.01, 5.2** |
+| `keys-restart` | 4.7, at least **5.02, 5.1** |
+| `chaos random --seed 9102` | **5.5, 5.9, 5.3** |
+| `chaos random --seed 273157385` | 4.6, **6.2, 5.5** |
+| `restart`, at 25,000/s with 12 million accounts | 3.6, in one run. The median shard's backlog lasted 5.1 s and the last one's 5.4, within the goal of twice the median |
+
+These are worse than [the runs of 0.5.0](bugs/restart-stall-on-eight-cores.md#results) in the same layout, on another day. No run alternated with that release or with cd3b9e24, so a regression is possible and not established.
+Accounts have since gained a tag, which makes the snapshots of 12 million 143 MB instead of about 100.
+
+## What stands in the way
+
+- **Cold code.** Five JVMs take 19 to 23 processor seconds until the last first commit, and `bench` 5 to 10. That is 3 to 4 s on 8 cores, and the speed of such cores varied 1.6-fold between runs on an idle machine.
+- **A chain of slow iterations.** With seed 9102, two nodes lack 5 to 7 s of log at the restart, and a third is wiped 3 s later. In one traced run, the loads ended after 2.2 to 2.8 s, and the first lagging voter of a shard had copied its log after 3.5 to 4.4 s.
+  The election, the term fence, the Resolve and the resent append then took 0.2 to 0.4 s each, because each needs two or three iterations of cold, saturated loops.
+- **Page faults.** Restoring 12 million accounts took 0.02 to 0.87 s of system time in a virtual machine.
+
+The next steps are to alternate this code with 0.5.0, to have the two lagging nodes copy different shards first, and to hold reads and deliveries back until a node's shards have committed once.
+In one restart of about thirty, a node with 91 MB to apply stayed unrecovered for 4 s, and then raised the term of every shard. That is not traced.
+
+The rows `large-restart`, `busy-restart`, `busy-kill`, `busy-pause` and `kill-two` of `benchmarks/targets.py` have not been run.

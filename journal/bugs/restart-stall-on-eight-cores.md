@@ -66,3 +66,5 @@ No run had a violation, and the host withheld under 0.5 s in each.
 
 **Every stall was under 5 s.** The median rose by 0.3 s, and two of the three runs exceed the earlier build's range, so a small regression is possible; three runs do not establish it.
 **`sessions-restart` and `chaos random` were not repeated**, so their results above are still unexplained.
+
+[Later changes](../restart-budget.md) bounded the replay and halved the time of C1. All four workloads [still exceeded 5 s](../restart-budget.md#results).
