@@ -83,4 +83,4 @@ Accounts have since gained a tag, which makes the snapshots of 12 million 143 MB
 The next steps are to alternate this code with 0.5.0, to have the two lagging nodes copy different shards first, and to hold reads and deliveries back until a node's shards have committed once.
 In one restart of about thirty, a node with 91 MB to apply stayed unrecovered for 4 s, and then raised the term of every shard. That is not traced.
 
-The rows `large-restart`, `busy-restart`, `busy-kill`, `busy-pause` and `kill-two` of `benchmarks/targets.py` have not been run.
+The rows `large-restart`, `busy-restart`, `busy-kill`, `busy-pause` and `kill-two` of `benchmarks/targets.py` have not been run at full size.
