@@ -9,10 +9,13 @@ import io.fencelog.backup.BackupOptions;
 import io.fencelog.backup.FollowOptions;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.node.call.ClientConnection;
+import io.fencelog.protocol.ClientMessage;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.IdempotencyKey;
 import io.fencelog.protocol.KeyedBatch;
+import io.fencelog.protocol.Message;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.Setting;
@@ -22,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,12 +36,16 @@ class ArchivedReadScenarioTest extends MessageScenario {
     private ArchiveChecker checker;
     private ObjectStore store;
     private Outcome storeOutcome = Outcome.SUCCESS;
+    private boolean hasReadRecords;
 
     @BeforeEach
     void configureArchive() {
         startFundedCluster(Release.CURRENT);
         checker = new ArchiveChecker(simulation);
-        store = checker.bucket.connect((operation, name) -> storeOutcome);
+        store = checker.bucket.connect((operation, name) -> {
+            hasReadRecords |= operation == MemoryBucket.Operation.READ && !name.startsWith("instance_");
+            return storeOutcome;
+        });
         checker.configureNodes(simulation, List.of(store));
         callWithRetries(
                 new Command.SetCheckpoint(LedgerOperation.Credit.RELAY_CONSUMER, Command.SetCheckpoint.DELETE), SHARD);
@@ -232,6 +240,36 @@ class ArchivedReadScenarioTest extends MessageScenario {
 
     private Reply sendRead(long offset) {
         return sendToLeader(new Request.Read(offset, 10, 1 << 20, 0, 0));
+    }
+
+    @Test
+    void callerThatIsRevokedDuringTheFetchGetsNoRecord() {
+        FollowerProcess follower = startFollower(Generation.UNSPECIFIED, 4096);
+        archivePayments(follower, 3);
+        follower.machine.kill();
+        Reply.Failure revocation = new Reply.Failure(ErrorCode.UNAVAILABLE, "revoked");
+        CompletableFuture<Reply> reply = new CompletableFuture<>();
+        hasReadRecords = false;
+        ClientConnection connection = new ClientConnection() {
+            @Override
+            public void send(ClientMessage message) {
+                if (message instanceof Message.CallReply callReply) {
+                    reply.complete(callReply.reply());
+                }
+            }
+
+            @Override
+            public Reply.@Nullable Failure findRefusal(long callId) {
+                return hasReadRecords ? revocation : null;
+            }
+        };
+
+        cluster.getNode(getLeaderId(SHARD))
+                .getProcess()
+                .getNode()
+                .onClientMessage(connection, new Message.Call(1, SHARD, new Request.Read(0, 1, 1 << 20, 0, 0)));
+
+        assertThat(awaitReply(reply)).isEqualTo(revocation);
     }
 
     private Reply sendToLeader(Request request) {

@@ -1,0 +1,53 @@
+#!/usr/bin/env bash
+# Usage: archived-reads.sh RATE [CLUSTER_UP_OPTION...]
+# Runs keyed transfers at RATE with an archive in a directory, and trims four shards. After 20 s, four HTTP readers repeatedly read
+# their trimmed records for 10 s. Prints the commits' median p50 and p99 of the seconds before, during and after that.
+# FENCELOG selects another installation's command.
+set -euo pipefail
+root=$(dirname "$(readlink -f "$0")")/..
+fencelog=${FENCELOG:-$root/bin/fencelog}
+cd "$(mktemp -d)"
+trap 'jobs -pr | xargs -r kill || true; "$fencelog" cluster down --dir cluster >&2 || true; rm -rf "$PWD"' EXIT
+
+# Prints the number of trimmed records that it has read from shard $1 by the time $2.
+read_trimmed_records() {
+  local url="http://127.0.0.1:$http_port/v1/shards/$1/records" trim_offset=${trim_offsets[$1]} offset=0 count=0
+  while ((SECONDS < $2 && trim_offset > 1000)); do
+    count=$((count + $(curl -sf --noproxy '*' "$url?from=$offset&limit=1000" | grep -o '"offset"' | wc -l)))
+    offset=$((offset + 2000 > trim_offset ? 0 : offset + 1000))
+  done
+  echo "$count"
+}
+
+# Prints the median of column $1 in the seconds $2 through $3 of the report.
+find_median() {
+  awk -v column="$1" -v first="$2" -v last="$3" '$2 == "s" && $1 >= first && $1 <= last { print $column }' bench.log |
+    sort -n | awk '{ values[NR] = $1 } END { print values[int((NR + 1) / 2)] }'
+}
+
+"$fencelog" cluster up --dir cluster "${@:2}" >&2
+"$fencelog" cluster down --dir cluster >&2
+echo "archive: $PWD/archive" >>cluster/cluster.yaml
+"$fencelog" cluster up --dir cluster >&2
+http_port=$(grep -om1 'httpPort: [0-9]*' cluster/cluster.yaml | cut -d ' ' -f 2)
+"$fencelog" backup create --follow --dir cluster --to archive >follower.log &
+jq '.accounts = 1000000 | .warmupSeconds = 10' "$root/workloads/keys-peak.json" >workload.json
+"$fencelog" bench --dir cluster --workload workload.json --rate "$1" --duration 40 --sample-check >bench.log 2>&1 &
+bench=$!
+until grep -qs ^funded bench.log; do kill -0 "$bench" && sleep 0.2 || exit 1; done
+SECONDS=0
+sleep 6
+trim_offsets=()
+for shard in 0 1 2 3; do
+  end_offset=$(curl -sf --noproxy '*' "http://127.0.0.1:$http_port/v1/shards/$shard/records?limit=1" | jq -r .endOffset)
+  trim_offsets[shard]=$("$fencelog" trim --shard "$shard" --before "$end_offset" --yes --dir cluster | grep -oP 'trimOffset=\K\d+')
+done
+sleep $((SECONDS < 20 ? 20 - SECONDS : 0))
+for shard in 0 1 2 3; do read_trimmed_records "$shard" 30 >"count-$shard" & done
+wait "$bench"
+echo "read $(awk '{ sum += $1 } END { print sum }' count-*) trimmed records in 10 s"
+for phase in "before 12 20" "during 21 30" "after 32 40"; do
+  read -r name first last <<<"$phase"
+  echo "$name: p50 $(find_median 6 "$first" "$last") ms, p99 $(find_median 8 "$first" "$last") ms"
+done
+grep -E '^(transfers|checked)' bench.log
