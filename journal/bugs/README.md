@@ -77,6 +77,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 - [An exception in recoverMessages halted every replica](backfill-halts-leaders.md)
 - [A result that ended with its own CRC32C hid a diverged leader](checksummed-result-hides-divergence.md)
+- [An outvoted replica kept a shard of three in a tie](outvoted-replica-makes-tie.md)
 - [Partly open: a copy of the leader's state confirmed that leader's wrong results](copy-confirms-its-donor.md)
 - [One start with a wrong state machine halted a correct replica](corrected-replay-mismatch-halts.md)
 - [A dispute turned a delivered message into never](disputed-message-verdict.md)
@@ -96,9 +97,11 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [A snapshot stream had no available bytes](snapshot-stream-available.md)
 - [A tie of hashes ended when a voter disconnected](tie-ends-with-a-disconnect.md)
 - [A diverged follower later served its wrong results](unchecked-follower-results.md)
+- [A statement showed results that were in dispute](statement-of-disputed-results.md)
 
 ## Idempotency keys
 
+- [A leader that lacked keys reported an open hold's key as expired](incomplete-index-expires-hold-key.md)
 - [Partly open: an abandoned key paid again](abandoned-key-pays-again.md)
 - [An abandoned UUIDv7 from a clock over 60 s ahead paid again](abandoned-uuid7-of-fast-clock-pays-again.md)
 - [Partly open: two ambiguities in a key's identity](ambiguous-key-identity.md)
@@ -208,6 +211,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 - [Partly open: a clock that is set back repeats a generation](clock-repeats-generation.md)
 - [A confirmed copy of 0.4.0 dropped an acknowledged write](confirmed-old-copy-drops-writes.md)
+- [A recovery discarded a never verdict without a file](timed-resolve-is-not-saved.md)
 - [An `unsafe-recover` that had timed out discarded later writes](delayed-recovery-discards-writes.md)
 - [Open: a full, lagging survivor keeps a recovered shard closed](full-survivor-keeps-shard-closed.md)
 - [A snapshot of format 2 replaced lost history without a file](install-deletes-unverified-history.md)
@@ -237,6 +241,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Restarts, catch-up and slow links
 
+- [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)
 - [A large append stayed unknown on a shared slow link](bypass-starves-large-append.md)
 - [One cut link failed calls between shards](calls-across-cut-link.md)
