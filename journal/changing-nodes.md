@@ -67,9 +67,29 @@ The first guess, that the unready nodes caused the waits, was wrong: that fix ga
 Its worst shard got five new voters within 7 s, and then had four leaders in 9 s, all cold and several slower than their peers. Ten compiling JVMs are the likely cause; they were not profiled.
 In the simulator, whose nodes never lack a processor, no wait reaches 100 ms (`GrowthScenarioTest`).
 
+## The product's causes, and the machine's
+
+These runs had 100,000 transfers/s on an otherwise idle virtual machine with 32 cores and one disk, and ended soon after the growth. All are single runs, without a violation.
+
+| Build | Growth | p99 | Longest wait |
+| --- | --- | --- | --- |
+| All learners of a shard at once, and the leader leaves first | 25 s | 2.0 s | 3.9 s |
+| `MovePacer`'s one learner at a time, with affinity off | 27 s | 1.5 s | 3.0 s |
+| The same with affinity, and no optimizing compiler on the new nodes | 27 s | 1.3 s | 2.4 s |
+| The same with default options, while the host withheld processors: 1,442 s in all four runs, by the processes' own times mostly in this one | over 75 s | 15.6 s | 18.2 s |
+
+- **Starting ten JVMs is not the cause**: no wait reached 350 ms in the first two seconds of that.
+- **The first peak, of 1.4 to 2 s, precedes every handover to a new node.** The ten nodes then compile at once, on up to eight processors, and over a whole run the busiest loop waits for one 30 to 46% of the time. The old nodes compile again too, on 1.4 to 1.8.
+- **The second peak follows the first handovers.** A cold leader's iteration took up to 700 ms, so its followers elected another. The first run had six elections, and the second two.
+- **The compiler is not all.** Without the optimizing one, p50 stayed between 100 and 1,300 ms until the copies ended. Fifteen logs and all copies share one disk; that was not measured by itself.
+- **One cold node does no harm.** A sixth node at 40,000/s, on 14 processors that were 90% busy, had a longest wait of 258 ms.
+
+So a shard now copies to one node at a time, a slow learner is not promoted for up to 10 s, the busiest shards move last, and a leader stays until the balancing moves it or its own replica must go.
+Waiting for the health `normal`, the first plan, cannot work: a node that copies any shard is `warming_up`.
+
 ## Open
 
-- Measure the growth with processors for each node. If cold nodes still hurt, let a planned swap wait until the learner's node is `normal`, with a time limit, and keep the old leader until then. That is not built.
+- A node's first leadership stalls its loop for longer than the failure timeout on a busy machine. Running a leader's code before it leads would remove that.
 - The server log counts a change's retriable answers during the guard's survey as denials.
 - The guard of a change reserves nothing, and does not extrapolate the growth of the data during the change.
 - A donor has no limit of its own, so ten new nodes can each fetch `catchUpBytesPerSecond` from five.
