@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Usage: archived-reads.sh RATE [CLUSTER_UP_OPTION...]
-# Runs keyed transfers at RATE with an archive in a directory, and trims four shards. After 20 s, four HTTP readers repeatedly read
-# their trimmed records for 10 s. Prints the commits' median p50 and p99 of the seconds before, during and after that.
+# Runs keyed transfers at RATE with an archive in a directory, and trims four shards. Four HTTP readers then read their retained records
+# for 10 s, and their trimmed ones for 10 s. Prints the median of the commits' p50 and p99 in the seconds of each phase, and after both.
 # FENCELOG selects another installation's command.
 set -euo pipefail
 root=$(dirname "$(readlink -f "$0")")/..
@@ -9,12 +9,12 @@ fencelog=${FENCELOG:-$root/bin/fencelog}
 cd "$(mktemp -d)"
 trap 'jobs -pr | xargs -r kill || true; "$fencelog" cluster down --dir cluster >&2 || true; rm -rf "$PWD"' EXIT
 
-# Prints the number of trimmed records that it has read from shard $1 by the time $2.
-read_trimmed_records() {
-  local url="http://127.0.0.1:$http_port/v1/shards/$1/records" trim_offset=${trim_offsets[$1]} offset=0 count=0
-  while ((SECONDS < $2 && trim_offset > 1000)); do
-    count=$((count + $(curl -sf --noproxy '*' "$url?from=$offset&limit=1000" | grep -o '"offset"' | wc -l)))
-    offset=$((offset + 2000 > trim_offset ? 0 : offset + 1000))
+# Repeatedly reads as many records of shard $1 as are trimmed, from offset $2 on, until the time $3. Prints their number.
+read_records() {
+  local url="http://127.0.0.1:$http_port/v1/shards/$1/records" trim_offset=${trim_offsets[$1]} index=0 count=0
+  while ((SECONDS < $3 && trim_offset > 1000)); do
+    count=$((count + $(curl -sf --noproxy '*' "$url?from=$(($2 + index))&limit=1000" | grep -o '"offset"' | wc -l)))
+    index=$((index + 2000 > trim_offset ? 0 : index + 1000))
   done
   echo "$count"
 }
@@ -32,7 +32,7 @@ echo "archive: $PWD/archive" >>cluster/cluster.yaml
 http_port=$(grep -om1 'httpPort: [0-9]*' cluster/cluster.yaml | cut -d ' ' -f 2)
 "$fencelog" backup create --follow --dir cluster --to archive >follower.log &
 jq '.accounts = 1000000 | .warmupSeconds = 10' "$root/workloads/keys-peak.json" >workload.json
-"$fencelog" bench --dir cluster --workload workload.json --rate "$1" --duration 40 --sample-check >bench.log 2>&1 &
+"$fencelog" bench --dir cluster --workload workload.json --rate "$1" --duration 42 --sample-check >bench.log 2>&1 &
 bench=$!
 until grep -qs ^funded bench.log; do kill -0 "$bench" && sleep 0.2 || exit 1; done
 SECONDS=0
@@ -42,11 +42,13 @@ for shard in 0 1 2 3; do
   end_offset=$(curl -sf --noproxy '*' "http://127.0.0.1:$http_port/v1/shards/$shard/records?limit=1" | jq -r .endOffset)
   trim_offsets[shard]=$("$fencelog" trim --shard "$shard" --before "$end_offset" --yes --dir cluster | grep -oP 'trimOffset=\K\d+')
 done
-sleep $((SECONDS < 20 ? 20 - SECONDS : 0))
-for shard in 0 1 2 3; do read_trimmed_records "$shard" 30 >"count-$shard" & done
+sleep $((SECONDS < 15 ? 15 - SECONDS : 0))
+for shard in 0 1 2 3; do
+  { read_records "$shard" "${trim_offsets[shard]}" 25 >"retained-$shard" && read_records "$shard" 0 35 >"trimmed-$shard"; } &
+done
 wait "$bench"
-echo "read $(awk '{ sum += $1 } END { print sum }' count-*) trimmed records in 10 s"
-for phase in "before 12 20" "during 21 30" "after 32 40"; do
+for name in retained trimmed; do echo "read $(awk '{ sum += $1 } END { print sum }' "$name"-*) $name records in 10 s"; done
+for phase in "retained 16 25" "trimmed 26 35" "none 37 42"; do
   read -r name first last <<<"$phase"
   echo "$name: p50 $(find_median 6 "$first" "$last") ms, p99 $(find_median 8 "$first" "$last") ms"
 done
