@@ -84,8 +84,11 @@ These runs had 100,000 transfers/s on an otherwise idle virtual machine with 32 
 - **The compiler is not all.** Without the optimizing one, p50 stayed between 100 and 1,300 ms until the copies ended. Fifteen logs and all copies share one disk; that was not measured by itself.
 - **One cold node does no harm.** A sixth node at 40,000/s, on 14 processors that were 90% busy, had a longest wait of 258 ms.
 
-So a shard now copies to one node at a time, a slow learner is not promoted for up to 10 s, the busiest shards move last, and a leader stays until the balancing moves it or its own replica must go.
+So a shard now copies to one node at a time, a slow learner is not promoted for up to 10 s, the busiest shards move last, and a leader hands over to a node that is not `normal` only when its own replica must go. **The goal of 500 ms is still not met**, and the shrink was not measured on that machine.
 Waiting for the health `normal`, the first plan, cannot work: a node that copies any shard is `warming_up`.
+
+[An experiment](../experiments/nodes-in-turn.patch) also fills the new nodes of a machine one after another, so that few compile at once. At 30,000/s on 14 processors of a busy machine, the longest wait was 9.4 s without pacing, 6.5 s with it, and 4.6 s with that patch.
+The growth took 34 s, 66 s and over 75 s. These are single runs under different outside load, so they show the cost better than the gain. It was not kept, and should be measured on an idle machine.
 
 ## Open
 

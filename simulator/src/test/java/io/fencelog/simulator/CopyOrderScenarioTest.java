@@ -15,9 +15,7 @@ import io.fencelog.replica.core.CopyQueue;
 import io.fencelog.storage.disk.MemoryDisk;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -61,38 +59,7 @@ class CopyOrderScenarioTest extends Scenario {
     }
 
     @Test
-    void leaderFillsTheNewNodesOfOneMachineInTurn() {
-        startCluster(Profile.createFixed(3 * SHARD_COUNT).withNodes(2, 1));
-        List<NodeInfo> addedNodes = new ArrayList<>();
-        for (int index = 0; index < 3; index++) {
-            SimulatedNode node = cluster.addNode();
-            node.start();
-            addedNodes.add(new NodeInfo(node.id, "host-" + node.id, 7410, 7411, 7412, "", "shared", false));
-        }
-        List<Integer> ledShards = listShards(3 * SHARD_COUNT).stream()
-                .filter(shard -> cluster.getMetadata().getPlacement(shard).contains(1))
-                .toList();
-        Map<Integer, Integer> learnerIdsByShard = new HashMap<>();
-
-        simulation.operator.sendChange(
-                new MetadataChange.ChangeNodes(cluster.getMetadata().version(), addedNodes, List.of()));
-
-        simulation.waitUntil("moves-start", () -> {
-            cluster.getNode(1).getReplicas().stream()
-                    .filter(replica -> replica.isLeading() && replica.getShard() >= 0)
-                    .forEach(replica -> replica.getMembership()
-                            .learners()
-                            .forEach(nodeId -> learnerIdsByShard.putIfAbsent(replica.getShard(), nodeId)));
-            return learnerIdsByShard.containsValue(5);
-        });
-        assertThat(ledShards)
-                .filteredOn(shard -> cluster.getMetadata().getPlacement(shard).contains(3))
-                .hasSizeGreaterThan(2)
-                .isSubsetOf(learnerIdsByShard.keySet());
-    }
-
-    @Test
-    void shardCopiesToOneNodeAtATimeAndKeepsItsLeaderUntilTheLastMove() {
+    void shardCopiesToOneNodeAtATime() {
         List<NodeInfo> addedNodes = new ArrayList<>();
         for (int index = 0; index < ALL_NODE_IDS.size(); index++) {
             SimulatedNode node = cluster.addNode();
@@ -103,11 +70,11 @@ class CopyOrderScenarioTest extends Scenario {
         simulation.operator.sendChange(
                 new MetadataChange.ChangeNodes(cluster.getMetadata().version(), addedNodes, ALL_NODE_IDS));
 
-        simulation.waitUntil("leader-leaves", () -> {
-            assertThat(getLog(1).getMembership().learners()).hasSizeLessThanOrEqualTo(1);
-            return !getReplica(1).isLeading();
+        simulation.waitUntil("voters-replaced", () -> {
+            Membership membership = cluster.getLog(SHARD).getMembership();
+            assertThat(membership.learners()).hasSizeLessThanOrEqualTo(1);
+            return Collections.disjoint(membership.voters(), ALL_NODE_IDS);
         });
-        assertThat(getLog(1).getMembership().voters()).containsExactlyInAnyOrder(1, 6, 7, 8, 9, 10);
     }
 
     @Test

@@ -133,25 +133,22 @@ public final class LeaderPolicy {
             if (leader == null || clock.getNowMillis() - leader.getStartMillis() < tuning.warmUpMillis()) {
                 continue;
             }
-            if (transferToPreferredNode(replica, leader) && --remainingCount == 0) {
+            if (transferToPreferredNode(replica.getShard(), leader) && --remainingCount == 0) {
                 return;
             }
         }
     }
 
-    private boolean transferToPreferredNode(Replica replica, Leadership leader) {
-        int shard = replica.getShard();
+    private boolean transferToPreferredNode(int shard, Leadership leader) {
         boolean requiresZone = false;
         for (int nodeId : order.getNodeIds(shard)) {
             if (nodeId == localNodeId || (requiresZone && !order.isInPreferredZone(nodeId))) {
                 return false;
             }
-            boolean isJoining =
-                    peers.isAlive(nodeId) && !replica.getMembership().voters().contains(nodeId);
-            if (!isJoining && peers.getEligibleMillis(nodeId) < 0) {
+            if (peers.getEligibleMillis(nodeId) < 0) {
                 continue;
             }
-            if (isJoining || !hasHeadroom(peers.getLoad(nodeId), shard)) {
+            if (!hasHeadroom(peers.getLoad(nodeId), shard)) {
                 // A move to the next node would only precede one to this node, unless it brings the shard into the
                 // zone.
                 if (!order.entersPreferredZone(localNodeId, nodeId)) {

@@ -84,21 +84,25 @@ public final class MembershipReconciler {
                             next.isSwapping());
                     leader.changeMembership(next);
                 }
-            } else if (isRemovalDue(replica, target)) {
-                leaderPolicy.transferAway(replica, true);
+            } else if (!target.contains(localNodeId) || !current.voters().contains(localNodeId)) {
+                leaveShard(replica, target);
             }
         }
     }
 
-    /** Until the shard needs the removal of an unplaced leader, only the balancing moves it, which spares cold nodes. */
-    private boolean isRemovalDue(Replica leader, List<Integer> target) {
-        List<Integer> voters = leader.getMembership().voters();
-        if (!voters.contains(localNodeId) || target.contains(localNodeId)) {
-            return !voters.contains(localNodeId);
-        }
-        return leader.getMembership().isSwapping()
-                ? voters.indexOf(localNodeId) >= voters.size() - 2
-                : voters.size() > target.size() || !MovePacer.isMoving(leader, target);
+    /**
+     * An unplaced leader hands over to a warm node as soon as there is one. It waits with a cold one until the shard needs its removal,
+     * by when that node has followed for the whole move.
+     */
+    private void leaveShard(Replica replica, List<Integer> target) {
+        Membership current = replica.getMembership();
+        List<Integer> voters = current.voters();
+        boolean isRemovalDue = !voters.contains(localNodeId)
+                || !MovePacer.isMoving(replica, target)
+                || (current.isSwapping()
+                        ? voters.indexOf(localNodeId) >= voters.size() - 2
+                        : voters.size() > target.size());
+        leaderPolicy.transferAway(replica, isRemovalDue);
     }
 
     /** Asks whether the replicas that are no longer placed here have left their shards, as no leader tells them. */

@@ -6,14 +6,12 @@ import io.fencelog.node.peer.PeerTable;
 import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.LoadReport;
 import io.fencelog.protocol.Membership;
-import io.fencelog.protocol.NodeInfo;
 import io.fencelog.replica.Replica;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -36,9 +34,6 @@ final class MovePacer {
     private final Map<Integer, Step> stepsByShard = new HashMap<>();
     private Set<Integer> admittedShards = Set.of();
 
-    /** Valid until the next {@link #admitShards}. */
-    private final Map<Integer, Long> turnsByNodeId = new HashMap<>();
-
     private record Step(long membershipIndex, long startMillis) {}
 
     MovePacer(NodeContext context, PeerTable peers, LeaderPolicy leaderPolicy) {
@@ -52,7 +47,6 @@ final class MovePacer {
      * while it copies, so moving all shards at once could double what this node sends, and would finish none early.
      */
     void admitShards(ClusterMetadata metadata) {
-        turnsByNodeId.clear();
         List<Replica> led =
                 context.replicas().getAll().stream().filter(Replica::isLeading).toList();
         List<Replica> moving = led.stream()
@@ -66,10 +60,6 @@ final class MovePacer {
                         .thenComparingInt(Replica::countLiveOtherVoters)
                         .thenComparing(
                                 replica -> replica.getMembership().learners().isEmpty())
-                        .thenComparingLong(
-                                replica -> findNextLearner(replica, metadata.getPlacement(replica.getShard()))
-                                        .map(this::getTurn)
-                                        .orElse(0L))
                         .thenComparingLong(replica -> countRemainingMoves(replica, metadata))
                         .thenComparingLong(replica -> ratesByShard.getOrDefault(replica.getShard(), 0L)))
                 .limit(Math.max(MIN_MOVING_SHARDS, led.size() / LED_SHARDS_PER_MOVE))
@@ -96,7 +86,10 @@ final class MovePacer {
                     .filter(nodeId -> target.contains(nodeId) && (isSilenceExpected || canReceive(nodeId)))
                     .count();
             if (copyCount < Math.max(1, countFailedVoters(replica))) {
-                findNextLearner(replica, target).ifPresent(memberIds::add);
+                target.stream()
+                        .filter(nodeId -> !memberIds.contains(nodeId))
+                        .max(Comparator.comparing(this::canReceive))
+                        .ifPresent(memberIds::add);
             }
         }
         return memberIds;
@@ -111,32 +104,6 @@ final class MovePacer {
                 && next.voters().stream()
                         .anyMatch(nodeId -> replica.getMembership().learners().contains(nodeId)
                                 && leaderPolicy.isLaggingPeer(nodeId));
-    }
-
-    private Optional<Integer> findNextLearner(Replica replica, List<Integer> target) {
-        List<Integer> memberIds = replica.getMembership().getMembers();
-        return target.stream()
-                .filter(nodeId -> !memberIds.contains(nodeId))
-                .min(Comparator.<Integer, Boolean>comparing(nodeId -> !canReceive(nodeId))
-                        .thenComparingLong(this::getTurn));
-    }
-
-    /**
-     * The new nodes of one machine share its processors and its disk, so they get their replicas one after another, and each has
-     * compiled its code before the next begins. All leaders derive the same order. A node that leads a shard is not new.
-     */
-    private long getTurn(int nodeId) {
-        return turnsByNodeId.computeIfAbsent(nodeId, unused -> {
-            ClusterMetadata metadata = context.metadataStore().getMetadata();
-            String machine =
-                    metadata.findNode(nodeId).map(NodeInfo::resolveMachine).orElse("");
-            return !peers.getAnnouncedLeaders(nodeId).isEmpty()
-                    ? 0
-                    : metadata.nodes().stream()
-                            .filter(node ->
-                                    node.id() < nodeId && node.resolveMachine().equals(machine))
-                            .count();
-        });
     }
 
     /** Returns for how long an admitted shard has had its present membership. */
