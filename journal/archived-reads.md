@@ -28,3 +28,15 @@ The follower, `restore` and `prune` know an index, and so [list only a window](o
 ## Trims
 
 The checkpoint alone protects records only while it exists. So a node with an archive reads it before each trim, refuses without it, and limits the trim to the offset that it has read. A deletion between that read and the apply is then harmless, and no apply rule or format changed.
+
+## Commits beside such reads
+
+`benchmarks/archived-reads.sh` has four HTTP readers, which are `curl` processes on the nodes' processors. These are single runs on a busy machine, and the cells are the medians of each second's p50 and p99.
+
+| Cluster | No reader | Trimmed records | Retained records |
+| --- | --- | --- | --- |
+| Three nodes on 14 processors, 15,000 transfers/s | 7.3, 21 ms | 22, 67 ms at 48,000 records/s | not measured |
+| One node on 3 processors, 3,000 transfers/s | 2.0, 7.6 ms | 6.0, 27 ms at 59,000 records/s | 7.8, 32 ms at 3,900 records/s, on cold code |
+
+**So unlimited readers tripled the commits' latency where processors were scarce**, although a slow store delays no commit. The runs do not separate the readers' own processes and the gateway's JSON from the archive's work.
+Trimmed records were read fifteen times as fast as retained ones; nothing paces them. The next step is a run with readers on other processors, and then to charge an archived page to the budget of reads.
