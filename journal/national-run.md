@@ -109,11 +109,59 @@ No answer was wrong in 214 million operations, and none was unsettled, but the c
 The other three ran the same code and load without that, and the earlier runs had at most two such samples of 5 s on a machine, against 13 to 30 here. So shared storage is the likely cause, but nothing measured it directly.
 A bare majority waits for its slowest disk, and every shard has three of those six machines. Leaders stepped down 235 times in that phase, and a backlog of a minute built up.
 
-## What stands in the way
+### What stood in the way after three runs
 
-No run has met the goals, and none had machines to itself. The best phase, with three regions up, had a median second of 145 ms at p99 and 180 ms at p99.9.
+No run had met the goals, and none had machines to itself. The best phase, with three regions up, had a median second of 145 ms at p99 and 180 ms at p99.9.
 
 - **With a region down, no shard has a spare replica**, so the slowest machine sets the tail. That was a host that withheld 45% in the second run, and disks in the third. The next run should measure each disk beside the nodes.
 - **A slow disk gets no relief.** A snapshot is written without pauses, so it competes with the commits that the bare majority waits for. A cluster with two regions and a limited disk would show what pausing snapshots and merges gains, and whether the step-downs lengthen the stall.
 - **The backlog was served instead of refused.** Only 0.4% of the transfers were refused, while 5.7% waited for over 2 s. The likely reason is that the client grants a shard that has stalled or slowed down a deadline to recover.
 - The network adds 3 to 11 ms to each round trip under this load.
+
+## The fourth run
+
+**Question.** [A run with measured machines](national-tail.md) traced the tail to the slowest machine, to disks and to packets. Do paced background writes, the rules for a needed disk, packed key pages, fewer notices and the client's paced sends meet the waits?
+
+The method was that of the third run, on be0355e4 and a new set of machines, none of which was replaced. The region was cut off from second 157 to second 457.
+Over the run, the hosts withheld 1 to 8% of each machine's time, and up to 30% of one server's for 30 s. **This is one run, on the quietest machines so far, and it meets every goal for the waits.**
+The check found no violation in 209 million operations, and none was unsettled.
+
+| | p50 ms | p99 ms | p99.9 ms | Maximum | Credit lag p99 | Refused by the client |
+| --- | --- | --- | --- | --- | --- | --- |
+| the goal | | 150 | 250 | 2,000 | 400 | 0 |
+| **the whole run**, 299,990/s | 54.5 | **103** | **204** | **615** | **203** | 0 |
+| three regions | 55 | 79 | 92 | 223 | 157 | 0 |
+| the 12 s around the cut | 63 | 141 | 187 | 615 | 240 | 0 |
+| two regions | 55 | 81 | 93 | 448 | 158 | 0 |
+| the 43 s after the return | 56 | 93 | 109 | 328 | 176 | 0 |
+| afterwards | 53 | 83 | 101 | 333 | 159 | 0 |
+
+No shard's writes stopped for more than 468 ms. The worst shard had a p99 of 134 ms, and one leader moved because of a backlog. The mean wait of 53.8 ms is 1.6 times the limit of 33.
+
+| Stage | Limit | Mean ms | p99 ms |
+| --- | --- | --- | --- |
+| generator | 0 | 0.2 | 2.1 |
+| client, which paces its sends | 0 | 3.1 | 8.6 |
+| network between client and node | 13 | 17.5 | |
+| admission queue | 0 | 0.2 | 2.3 |
+| proposal, which is paced | 0 | 2.0 | 6.4 |
+| replication | 20 | 26.4 | 50 |
+| confirmation | 0 | 4.6 | 21 |
+
+| Share of a loop's time | Median node | 90% of the nodes | Highest |
+| --- | --- | --- | --- |
+| computing | 46% | 58% | 58% |
+| sending | 3% | 3% | 3% |
+| waiting for a processor | 13% | 18% | 19% |
+| waiting for input | 38% | 67% | 67% |
+| an fsync is in progress | 33% | 36% | 37% |
+
+With a region down, a surviving machine spent about 2.1 of its 8 cores in user code and 2.2 in the kernel, and 3 were idle. One wrote 169 MB/s: 50 to the WAL, 54 to segments, 44 to snapshots and 20 to key files.
+
+**Why the last were last.** 28 of the 660 seconds had a p99 over 150 ms, and 13 over 200. Four of those were around the cut, and one followed the return. Six were consecutive, in a half minute in which a needed machine had an fsync of 121 ms. Two are not explained.
+
+## What remains
+
+- **The margin depends on the machines.** With a region down, the slowest of six machines sets the tail, and p99.9 has 46 ms to spare. The quiet hosts and the new code were not separated: the two builds never ran on the same machines.
+- The network adds about 5 ms to each round trip under this load, at 80,000 to 96,000 TCP segments/s per server.
+- The check is a sample: it compares every outcome and the audit, but only 19,998 balances, and reads no log.
