@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Keys that expire by `createdAtMillis`](key-times.md)
 - [What the key index costs per key](key-index-cost.md)
 - [Fewer bytes per key](key-writes.md)
+- [What apply costs per transfer](apply-cost.md)
 - [Delayed changes without a request ID](delayed-changes.md)
 - [A read without a generation](reader-generations.md)
 - [Tables for balances and sessions](state-tables.md)
@@ -50,6 +51,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Disk positions beside a replica that has not recovered](disk-positions.md)
 - [Restart time](restart.md)
 - [The cost of a restart, with the optimizing compiler](restart-cost.md)
+- [The processor budget of a restart](restart-budget.md)
 - [Catch-up: snapshot first, then gaps](catch-up.md)
 - [One chunk transfer](chunk-transfer.md)
 - [What a snapshot install may discard](snapshot-install.md)
@@ -170,6 +172,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Measurements of 0.3.0, 0.4.0 and 1e01aa45](earlier-measurements.md)
 - [0.5.0 in development against 0.4.0](redesign-measurements.md)
 - [Release measurements](release-measurements.md)
+- [Checking 0.6.0 from outside](release-checks.md)
 - [What the fixes of 0.5.0 cost at peak](cost-of-correctness-fixes.md)
 
 ## Tests and reviews

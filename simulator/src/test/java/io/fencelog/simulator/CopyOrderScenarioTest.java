@@ -59,6 +59,43 @@ class CopyOrderScenarioTest extends Scenario {
     }
 
     @Test
+    void shardCopiesToOneNodeAtATime() {
+        List<NodeInfo> addedNodes = new ArrayList<>();
+        for (int index = 0; index < ALL_NODE_IDS.size(); index++) {
+            SimulatedNode node = cluster.addNode();
+            node.start();
+            addedNodes.add(SimulatedCluster.createNodeInfo(node.id));
+        }
+
+        simulation.operator.sendChange(
+                new MetadataChange.ChangeNodes(cluster.getMetadata().version(), addedNodes, ALL_NODE_IDS));
+
+        simulation.waitUntil("voters-replaced", () -> {
+            Membership membership = cluster.getLog(SHARD).getMembership();
+            assertThat(membership.learners()).hasSizeLessThanOrEqualTo(1);
+            return Collections.disjoint(membership.voters(), ALL_NODE_IDS);
+        });
+    }
+
+    @Test
+    void slowLearnerIsPromotedOnlyAfterATimeout() {
+        simulation.operator.replaceNode(2);
+        simulation.waitUntil(
+                "learner-added", () -> getLog(1).getMembership().learners().contains(6));
+        events.repeatWhile(
+                () -> !getLog(1).getMembership().voters().contains(6),
+                () -> 100,
+                () -> events.scheduleMillis(50, cluster.getNode(6).getProcess().pause()::heal));
+        int warmUpMillis = simulation.context.profile().tuning().warmUpMillis();
+
+        events.runFor(3 * warmUpMillis / 2);
+        assertThat(getLog(1).getMembership().learners()).containsExactly(6);
+
+        events.runFor(warmUpMillis);
+        assertThat(getLog(1).getMembership().voters()).contains(6);
+    }
+
+    @Test
     void noVotersDependOnOneZoneWhileAllNodesAreReplaced() {
         startCluster(Profile.createFixed(4).withZones(3));
         List<NodeInfo> addedNodes = new ArrayList<>();
