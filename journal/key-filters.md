@@ -135,6 +135,17 @@ async-profiler sampled an aged node with 240 million keys and a new one while ea
 The index by itself, on three oversubscribed processors, confirms the first change: 200 ns per absent key on the loop instead of 330 to 370. **It shows no gain from the second**: the readers took 3.2 to 4.0 µs either way,
 probably because preemption also counts as a device read. With evicted files, both versions looked up 59,000 to 69,000 keys per second, with 0.97 to 0.98 device reads each. The heap of the idle process was 12 MB.
 
+**The goal of 90% is still not shown.** With 240 million keys on the busy machine:
+
+| thousand keys per second | aged | new | aged / new |
+| --- | --- | --- | --- |
+| 14 processors, before; one pair | 251 | 305 | 82% |
+| 14 processors, after; one pair | 362 | 342 | 106% |
+| 3 processors, shared with the client, after; three pairs in turn | 109, 147, 179 | 175, 218, 263 | 62%, 67%, 68% |
+
+With spare processors the reads run beside the loop; with none they compete with it. The last row was not profiled, and its first run began with the filters evicted from the page cache.
+The 500 million keys on eight idle processors, and the capacity while filters are first built, were not measured again. That run comes next, with a profile on three processors.
+
 ## What stands in the way
 
 - **The read of a cached page.** On a busy machine, with 200 million keys, a node's readers took 4 to 5 µs per new key, and its event loop 2.9 µs instead of 2.5. A `pread` with its checksum takes 1.75 µs by itself, and 1.5 µs for
