@@ -88,7 +88,14 @@ So a shard now copies to one node at a time, a slow learner is not promoted for 
 Waiting for the health `normal`, the first plan, cannot work: a node that copies any shard is `warming_up`.
 
 [An experiment](../experiments/nodes-in-turn.patch) also fills the new nodes of a machine one after another, so that few compile at once. At 30,000/s on 14 processors of a busy machine, the longest wait was 9.4 s without pacing, 6.5 s with it, and 4.6 s with that patch.
-The growth took 34 s, 66 s and over 75 s. These are single runs under different outside load, so they show the cost better than the gain. It was not kept, and should be measured on an idle machine.
+The growth took 34 s, 66 s and over 75 s. These are single runs under different outside load, so they show the cost better than the gain. It was not kept. Two later runs of it on the idle machine, at 100,000/s, had no violation:
+
+| The ten new nodes | Growth | p99 | Longest wait | Withheld by the host |
+| --- | --- | --- | --- | --- |
+| Ten processes | 47 s | 0.85 s | 3.7 s; 45,069 transfers refused by the client | 6 to 18% |
+| Two processes of `server --machine`, which receive fewer replicas | 19 s | 164 ms | 599 ms | up to 5% |
+
+The patch lowered the first peak to 736 ms. The longest waits came when the balancing gave two new nodes 18 shards within 4 s, because their shards' preferred nodes were not `normal`. Limit that next. The layout mattered more than any pacing.
 
 ## Open
 
