@@ -30,19 +30,20 @@ Reference counting still frees each reply, so memory grows only with the history
 
 | Mix | Seeds | Failures |
 | --- | --- | --- |
-| default | 15,000 | [a tie](bugs/outvoted-replica-makes-tie.md); [a hung member](bugs/hung-member-blocks-digest-survey.md), twice; [a stale round trip](bugs/stale-round-trip-delays-snapshot.md), which is open |
-| `ledger` | 1,000 | [a false expiry](bugs/incomplete-index-expires-hold-key.md) |
+| default | 20,000 | [a tie](bugs/outvoted-replica-makes-tie.md); [a hung member](bugs/hung-member-blocks-digest-survey.md), twice; [a stale round trip](bugs/stale-round-trip-delays-snapshot.md), twice, which is open; seed 29136 |
+| `ledger` | 2,000 | [a false expiry](bugs/incomplete-index-expires-hold-key.md) |
 | `generations` | 400 | [an unsaved verdict](bugs/timed-resolve-is-not-saved.md) |
 | `archive` | 300 | none |
 
-The seeds were spread over five builds. One in about 4,000 default seeds failed, so 100,000 will probably find more.
+The seeds were spread over five builds. One in about 3,000 default seeds failed, so 100,000 will probably find more.
+Seed 29136 of 759a07f7 is the [known stall](../docs/known-issues.md) of a long transfer: the majority needed a replica that compared the results of 1,459 entries before an install, in chunks of 400 bytes, and was nearly done after 5 s.
 The two wrong results both came from rules of key times that an older rule did not know of, and both within 1,400 seeds of the mixes that `mvn verify` runs only briefly. Those mixes deserve a long sweep first.
 
 ## Reproductions
 
-Of the 295 scripts that are no known issue, 134 ran, most of them on cd3b9e24 and at the lowest priority. `fan-out-batch-exhausts-heap` failed there, and passes since [its fix](bugs/pair-windows-exhaust-the-heap.md).
-Eleven more exceeded a timeout. Seven of those passed on three processors at normal priority. `restored-cluster-cannot-be-backed-up` timed out there too, on a node that did not answer, and passed three runs that logged its state.
-`node-add-blocks-event-loops`, `snapshot-refetched-in-partial-partition` and `balance-scan-starves-single-reads` need an idle machine, and have no result.
+Of the 295 scripts that are no known issue, 174 ran, most of them on cd3b9e24, and all at the lowest priority. `fan-out-batch-exhausts-heap` failed there, and passes since [its fix](bugs/pair-windows-exhaust-the-heap.md).
+Twelve more exceeded a timeout. Seven of those passed on three processors at normal priority. `restored-cluster-cannot-be-backed-up` timed out there too, on a node that did not answer, and passed three runs that logged its state.
+`node-add-blocks-event-loops`, `snapshot-refetched-in-partial-partition` and `balance-scan-starves-single-reads` need an idle machine, and have no result. Neither has `key-abandoned-on-second-replica-pays-again`, of which one node did not answer within 90 s.
 
 ## Formats
 

@@ -241,7 +241,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Restarts, catch-up and slow links
 
-- [Open: a stale round trip delays the snapshot that a majority needs](stale-round-trip-delays-snapshot.md)
+- [Open: a stale round trip lengthens the timeouts for a node that has failed](stale-round-trip-delays-snapshot.md)
 - [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)
 - [A large append stayed unknown on a shared slow link](bypass-starves-large-append.md)
