@@ -23,8 +23,12 @@ It does not check regions, machines, S3, the Kafka connector, pruning, TLS, the 
 Four runs, one of them from 0.5.0 and two with an archive and expiring keys, passed every check but that of the 5 s limit. They had 22,000 to 46,000 records each.
 The cold nodes committed nothing for up to 17 s on processors that other work saturated, so those runs say nothing about that limit.
 
+A fifth run, of 94b230e2 on 14 processors of its own, had 312,574 calls, 110,078 records and every kind of fault. It met both time limits, and passed all other checks but one.
+`check_minority_refusal` reported a hold that a node without a majority had answered never. A void had made that verdict final 18 ms before the fault, and a leader may repeat one.
+The check now counts a void as the first request of its hold's key, and the same history passes it.
+
 **The checker disables its garbage collector.** A full collection had paused all client threads, which counted as the nodes' status latency. No limit changed, and a pause of the checker can hide no violation.
-Reference counting still frees each reply, so memory grows only with the history: the peak was 0.9 to 1.2 GB, of 97,000 to 187,000 calls and their analysis.
+Reference counting still frees each reply, so memory grows only with the history: in the first runs, the peak was 0.9 to 1.2 GB, of 97,000 to 187,000 calls and their analysis, and 1.9 GB in the fifth.
 
 ## Seeds
 

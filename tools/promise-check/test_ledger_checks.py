@@ -2,9 +2,9 @@
 
 from dataclasses import replace
 
-from history_test_case import ACCOUNT, SHARD, HistoryTestCase, create_keyed_deposit
+from history_test_case import ACCOUNT, NODE, SHARD, HistoryTestCase, create_keyed_deposit
 from promise_check import checks, key_checks, ledger_checks, statement_checks
-from promise_check.history import Json
+from promise_check.history import Interval, Json
 from promise_check.ledger import ACCOUNTS, get_shard
 from promise_check.operations import decode_operation
 
@@ -60,6 +60,14 @@ class HoldChecksTest(HistoryTestCase):
         self.commit_keyed_write(VOID | {"holdKey": "late"})
         self.commit_keyed_write(HOLD | create_keyed_deposit("late", 1))
         self.assert_violation(ledger_checks.check_ledger, "result=never")
+
+    def test_never_without_a_majority_needs_an_earlier_void(self) -> None:
+        self.commit_keyed_write(VOID | {"holdKey": "late"})
+        self.history.intervals.append(Interval("no_quorum", [NODE], self.history.calls[-1].end, 100))
+        self.add_call("keyed_write", HOLD | create_keyed_deposit("late"), {"outcome": "never"})
+        self.assertEqual(list(checks.check_minority_refusal(self.create_analysis())), [])
+        self.add_call("keyed_write", HOLD | create_keyed_deposit("other"), {"outcome": "never"})
+        self.assert_violation(checks.check_minority_refusal, "'other'")
 
     def test_debit_of_a_frozen_account(self) -> None:
         self.commit_keyed_write(create_keyed_deposit("freeze") | {"operation": "account_settings", "frozen": True})

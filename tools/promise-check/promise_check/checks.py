@@ -177,7 +177,11 @@ def check_minority_refusal(analysis: Analysis) -> Iterator[str]:
         for call in analysis.history.calls:
             if call.status in (200, 404) and interval.contains_call(call):
                 is_read = call.kind in READ_KINDS or call.status == 404
-                is_new = call.outcome and first_starts[_get_identity(call)] > interval.start
+                first_start = first_starts[_get_identity(call)]
+                if call.is_keyed and call.outcome == "never":
+                    # A void resolves the key of its hold, which its caller may not have sent yet.
+                    first_start = min(first_start, analysis.void_times.get(call.payment_key, first_start))
+                is_new = call.outcome and first_start > interval.start
                 if is_read or (is_new and not call.reply.get("sessionClosed")):
                     yield f"nodes={interval.nodes} had no majority during {call}"
 
