@@ -23,26 +23,31 @@ It does not check regions, machines, S3, the Kafka connector, pruning, TLS, the 
 Four runs, one of them from 0.5.0 and two with an archive and expiring keys, passed every check but that of the 5 s limit. They had 22,000 to 46,000 records each.
 The cold nodes committed nothing for up to 17 s on processors that other work saturated, so those runs say nothing about that limit.
 
+A fifth run, of 94b230e2 on 14 processors of its own, had 312,574 calls, 110,078 records and every kind of fault. It met both time limits, and passed all other checks but one.
+`check_minority_refusal` reported a hold that a node without a majority had answered never. A void had made that verdict final 18 ms before the fault, and a leader may repeat one.
+The check now counts a void as the first request of its hold's key, and the same history passes it.
+
 **The checker disables its garbage collector.** A full collection had paused all client threads, which counted as the nodes' status latency. No limit changed, and a pause of the checker can hide no violation.
-Reference counting still frees each reply, so memory grows only with the history: the peak was 0.9 to 1.2 GB, of 97,000 to 187,000 calls and their analysis.
+Reference counting still frees each reply, so memory grows only with the history: in the first runs, the peak was 0.9 to 1.2 GB, of 97,000 to 187,000 calls and their analysis, and 1.9 GB in the fifth.
 
 ## Seeds
 
 | Mix | Seeds | Failures |
 | --- | --- | --- |
-| default | 15,000 | [a tie](bugs/outvoted-replica-makes-tie.md); [a hung member](bugs/hung-member-blocks-digest-survey.md), twice; [a stale round trip](bugs/stale-round-trip-delays-snapshot.md), which is open |
-| `ledger` | 1,000 | [a false expiry](bugs/incomplete-index-expires-hold-key.md) |
+| default | 20,000 | [a tie](bugs/outvoted-replica-makes-tie.md); [a hung member](bugs/hung-member-blocks-digest-survey.md), twice; [a stale round trip](bugs/stale-round-trip-delays-snapshot.md), twice, which is open; seed 29136 |
+| `ledger` | 2,000 | [a false expiry](bugs/incomplete-index-expires-hold-key.md) |
 | `generations` | 400 | [an unsaved verdict](bugs/timed-resolve-is-not-saved.md) |
 | `archive` | 300 | none |
 
-The seeds were spread over five builds. One in about 4,000 default seeds failed, so 100,000 will probably find more.
+The seeds were spread over five builds. One in about 3,000 default seeds failed, so 100,000 will probably find more.
+Seed 29136 of 759a07f7 is the [known stall](../docs/known-issues.md) of a long transfer: the majority needed a replica that compared the results of 1,459 entries before an install, in chunks of 400 bytes, and was nearly done after 5 s.
 The two wrong results both came from rules of key times that an older rule did not know of, and both within 1,400 seeds of the mixes that `mvn verify` runs only briefly. Those mixes deserve a long sweep first.
 
 ## Reproductions
 
-Of the 295 scripts that are no known issue, 134 ran, most of them on cd3b9e24 and at the lowest priority. `fan-out-batch-exhausts-heap` failed there, and passes since [its fix](bugs/pair-windows-exhaust-the-heap.md).
-Eleven more exceeded a timeout. Seven of those passed on three processors at normal priority. `restored-cluster-cannot-be-backed-up` timed out there too, on a node that did not answer, and passed three runs that logged its state.
-`node-add-blocks-event-loops`, `snapshot-refetched-in-partial-partition` and `balance-scan-starves-single-reads` need an idle machine, and have no result.
+Of the 295 scripts that are no known issue, 174 ran, most of them on cd3b9e24, and all at the lowest priority. `fan-out-batch-exhausts-heap` failed there, and passes since [its fix](bugs/pair-windows-exhaust-the-heap.md).
+Twelve more exceeded a timeout. Seven of those passed on three processors at normal priority. `restored-cluster-cannot-be-backed-up` timed out there too, on a node that did not answer, and passed three runs that logged its state.
+`node-add-blocks-event-loops`, `snapshot-refetched-in-partial-partition` and `balance-scan-starves-single-reads` need an idle machine, and have no result. Neither has `key-abandoned-on-second-replica-pays-again`, of which one node did not answer within 90 s.
 
 ## Formats
 
