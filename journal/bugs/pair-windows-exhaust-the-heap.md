@@ -14,7 +14,7 @@ The 209 to 241 MiB in the collector's log were no measure of it: they include fl
 | `PairSender`: a loaded chunk | 16 | One per pair, without a limit, and kept after its transmission | `ChunkBudget` reserves it before the read |
 
 A pair also read its whole entry of 2 MB again for each chunk of 256 KiB. It now loads its chunks of an entry together.
-Those arrays were humongous objects, which need contiguous regions. That is the likely reason why a heap failed with little more than half of it live; the failure at 256 MiB did not recur in nine runs, so it has no dump.
+None of these dumps was of a failure, and the next full test run failed again.
 
 ## Result
 
@@ -27,8 +27,19 @@ One run each, on an oversubscribed machine. The live heap is the highest total o
 
 What remains is mostly the log cache and the entries that only the WAL has, which follow the heap's size. Tests: `RetainedHeapTest`, `ChunkBudgetTest` and `ResultBudgetTest`.
 
+## The cause of the failure
+
+It needs an idle machine, on which two fast nodes outrun the segment writer of the third: four tests at a time then failed in 6 of 16 runs. Three dumps at the failure agreed.
+Blocks that awaited the segment writer took 87 to 90 MiB, and the same entries took 104 to 108 more in the WAL's tail.
+
+A follower dropped entries above a backlog of six times `maxUncommittedBytes`. That setting has a floor of 16 MiB, so every heap under 512 MiB allowed 96 MiB, and held it twice.
+The limit is now at most 3/16 of the heap, but no lower than the backlog at which a leader refuses appends: 48 MiB here. Larger heaps keep their limit.
+
+The unchanged test then passed 20 of 20 such runs. The highest heap after a full collection fell from 233 to 182 MiB, and was at most 110 on the five other nodes with the most such collections. Test: `TuningTest`.
+
 ## Wrong guesses
 
+- That humongous arrays failed a half-empty heap. It was full.
 - The windows that [follow a pair's use](../credit-path.md). Limiting them to four equal shares lowered the median and not the peak. That limit stays.
 - The message ring, and the input that I/O threads queue. Neither had more than 3 MiB in a dump.
 - Copying each large entry before its apply released one of the five cursors, and was judged by the collector's log.

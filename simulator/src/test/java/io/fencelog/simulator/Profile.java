@@ -169,7 +169,8 @@ record Profile(
                 tuning.maxInFlightBytes(),
                 tuning.chunkBytes(),
                 tuning.logCacheBytes(),
-                tuning.maxStateBytes());
+                tuning.maxStateBytes(),
+                tuning.heapBytes());
         return copy(nodeCount, replicaCount, changed, storageOptions);
     }
 
@@ -185,7 +186,8 @@ record Profile(
                 tuning.maxInFlightBytes(),
                 tuning.chunkBytes(),
                 tuning.logCacheBytes(),
-                maxStateBytes);
+                maxStateBytes,
+                tuning.heapBytes());
         return copy(nodeCount, replicaCount, changed, storageOptions);
     }
 
@@ -235,7 +237,8 @@ record Profile(
                 maxInFlightBytes,
                 chunkBytes,
                 logCacheBytes,
-                DEFAULT_TUNING.maxStateBytes());
+                DEFAULT_TUNING.maxStateBytes(),
+                DEFAULT_TUNING.heapBytes());
     }
 
     private static StorageOptions drawStorageOptions(RandomGenerator random) {

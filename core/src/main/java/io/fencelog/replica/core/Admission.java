@@ -22,6 +22,7 @@ public final class Admission {
     private final DiskCheck diskCheck;
     private final long maxBytes;
     private final long maxBacklogBytes;
+    private final long saturatedBacklogBytes;
     private long uncommittedBytes;
     private long predictedBytes;
     private long heldReplyBytes;
@@ -41,6 +42,7 @@ public final class Admission {
         results = new ResultBudget(storage, tuning);
         maxBytes = tuning.maxUncommittedBytes();
         maxBacklogBytes = tuning.getMaxBacklogBytes();
+        saturatedBacklogBytes = tuning.getSaturatedBacklogBytes();
     }
 
     /** Returns the used fraction of the memory for writes that are not yet committed, stored or applied by a majority. The budget of appends shrinks by it. */
@@ -83,7 +85,7 @@ public final class Admission {
 
     /** Returns whether a follower must drop entries, which its leader sends again later. */
     public boolean isStorageSaturated() {
-        return storage.getBacklogBytes() > 6 * maxBytes;
+        return storage.getBacklogBytes() > saturatedBacklogBytes;
     }
 
     public long getDiskStallMillis() {

@@ -16,6 +16,7 @@ package io.fencelog.replica.core;
  * @param chunkBytes the size at which an entry, a replication message or a catch-up chunk is cut
  * @param logCacheBytes applied entries kept in memory, in all shards; a follower far behind them gets a snapshot
  * @param maxStateBytes the heap for sessions and state machines, in all shards; see {@link StateGrowth}
+ * @param heapBytes the heap that the node may use
  */
 public record Tuning(
         int heartbeatMillis,
@@ -28,7 +29,8 @@ public record Tuning(
         int maxInFlightBytes,
         int chunkBytes,
         long logCacheBytes,
-        long maxStateBytes) {
+        long maxStateBytes,
+        long heapBytes) {
     /** A waiting call takes several hundred bytes besides its payload, and each of the four classes has the limit. */
     private static final int HEAP_BYTES_PER_WAITING_CALL = 4096;
 
@@ -45,6 +47,14 @@ public record Tuning(
     /** Returns the storage backlog at which the budget of appends is exhausted. */
     public long getMaxBacklogBytes() {
         return maxUncommittedBytes * 3 / 2;
+    }
+
+    /**
+     * Returns the storage backlog above which a follower drops entries. A waiting entry takes twice its size, in its block and in the
+     * WAL's tail, so a small heap lowers this as far as the backlog at which a leader refuses appends.
+     */
+    public long getSaturatedBacklogBytes() {
+        return Math.min(6 * maxUncommittedBytes, Math.max(2 * getMaxBacklogBytes(), heapBytes / 16 * 3));
     }
 
     /** Returns the storage backlog above which leaders move away. It leaves a third of the budget of appends. */
@@ -70,6 +80,7 @@ public record Tuning(
                 8 << 20,
                 256 << 10,
                 Math.min(heapBytes / 8, 256 << 20),
-                getMaxStateBytes(heapBytes));
+                getMaxStateBytes(heapBytes),
+                heapBytes);
     }
 }

@@ -100,7 +100,8 @@ public record ClusterConfig(
                 (int) getTuning(TuningKey.MAX_IN_FLIGHT_BYTES, defaults.maxInFlightBytes()),
                 (int) getTuning(TuningKey.CHUNK_BYTES, defaults.chunkBytes()),
                 getTuning(TuningKey.LOG_CACHE_BYTES, defaults.logCacheBytes()),
-                getTuning(TuningKey.MAX_STATE_BYTES, defaults.maxStateBytes()));
+                getTuning(TuningKey.MAX_STATE_BYTES, defaults.maxStateBytes()),
+                heapBytes);
         long minTimeoutMillis = 2L * result.heartbeatMillis();
         Limits.checkRange(
                 "tuning.failureTimeoutMillis", result.failureTimeoutMillis(), minTimeoutMillis, Long.MAX_VALUE);
