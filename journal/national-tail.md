@@ -31,3 +31,37 @@ With `preferredLeaderZone` and one generator in that region, 25,000 transfers/s 
 ## With paced writes and earlier refusal
 
 **Question.** Do [paced background writes](slow-disks.md), the rules for a needed disk, fewer packets and the client's earlier refusal shorten the steady tail, and end the collapse under the same limits?
+
+The same limits ran on be0355e4, on the machines of [the fourth full run](national-run.md#the-fourth-run) and after it, again once. From about second 320 on, the host withheld half of one generator's time.
+
+| Phase, as the median second's p99 in ms | cd3b9e24 | be0355e4 |
+| --- | --- | --- |
+| three regions | 111 | 75 |
+| two regions | 133 | 85 |
+| one disk at 120 MiB/s | 251 | 199 |
+| the 53 or 59 s after the limit of 50 MiB/s | 21,037 | 162 after the first 5 s |
+
+| The whole run | cd3b9e24 | be0355e4 |
+| --- | --- | --- |
+| longest stall of a shard, ms | 6,086 | 531 |
+| transfers that waited over 2 s | 3,164,219 | 181,899 |
+| transfers that the clients refused | 0 | 1,926,204 |
+| longest wait, s | 58 | 27 |
+| seconds from the end of the limit until the backlog had gone | about 30 | 7 |
+| failed balance reads | 191,925 | 99,581 |
+
+**The collapse is gone, and a disk that cannot take the rate still costs transfers.** No leader stepped down after the cut, and the check found no violation. The WAL and the segments alone need 100 MB/s, so the shards of that machine had to refuse a part.
+Some accepted transfers still waited for nearly the whole limit, which is not traced. The two columns are of different machines.
+
+## Other loads on those machines
+
+Each row is one run of be0355e4 with three regions up, and none had a violation or a refusal. The last two were shortened to 60 timed seconds, and the host withheld 29 and 44% of one generator's time in them.
+
+| Load | p50 ms | p99 | p99.9 | Maximum | Credit lag p99 |
+| --- | --- | --- | --- | --- | --- |
+| 25,000/s from the preferred region | 27.7 | 37 | 44 | 66 | 86 |
+| `national-hot-payer`: 100,000 of 300,000/s debit one account | 62 | 178 | 230 | 357 | 390 |
+| `national-hot-payee`: as many credit one | 59 | 279 | 698 | 1,417 | 452 |
+
+The preferred region's median was 31.1 ms before. Its wait for a proposal fell from 1.9 to 1.0 ms, as [the shorter interval for small entries](paced-entries.md#small-entries) predicted.
+The hot payer's loop computed for 78% of the time. In the last run, two machines of different regions were cut off for the last 8 s, and writes stopped for at most 850 ms. Its median second had a p99 of 159 ms before that.

@@ -45,7 +45,7 @@ Once keyed appends travelled in batches, five nodes at 120,000/s between regions
 
 With a preferred zone at 25,000/s, a shard had 625 commands a second, and each waited 1.9 ms of its 31 for an entry of under three. The interval is now halved while an entry has under 2 KiB,
 and the commit exceeds the majority's base round trip by less than the interval. The first condition keeps it whole at 300,000/s, where packets are the cost. The second restores it as soon as packets queue, as with many small shards.
-That should save 1 ms for about half as many entries again. `RegionalReplyScenarioTest` counts the entries; the wait was not timed on real processes.
+That should save 1 ms for about half as many entries again. `RegionalReplyScenarioTest` counts the entries. [On nine machines](national-tail.md#other-loads-on-those-machines), the wait fell to 1.0 ms.
 
 ## Wrong guess
 
