@@ -77,7 +77,7 @@ so every merge started a backlog of up to 2.7 s. The disk's excess wait now coun
 
 ## What remains
 
-- No run on separate machines with a limited disk had these changes when this was written.
+- [One run on separate machines](national-tail.md#with-paced-writes-and-earlier-refusal) has since had these changes and a limited disk.
 - A disk below the rate of the WAL and the segments still builds a backlog, which the clients [serve instead of refusing](national-run.md#what-stood-in-the-way-after-three-runs).
 - Deleting segments is suspected of delaying fsyncs on a file system that discards. Only snapshots are deleted in steps.
 - A disk that is permanently slower counts as congested for five to ten minutes.
