@@ -192,8 +192,13 @@ class ClientTransportTest {
                 BlockingConnection slow = openClient(node)) {
             int callCount = 200;
             slow.send(repeatCall(callCount));
+            // All calls arrive first, because the node stops reading once the replies fill the buffer.
+            List<TestNode.ReceivedCall> calls = new ArrayList<>();
             for (int index = 0; index < callCount; index++) {
-                node.sendReply(takeNext(node.calls), LARGE_REPLY);
+                calls.add(takeNext(node.calls));
+            }
+            for (TestNode.ReceivedCall call : calls) {
+                node.sendReply(call, LARGE_REPLY);
             }
             int overloadedCount = 0;
             for (int index = 0; index < callCount; index++) {
