@@ -70,8 +70,45 @@ The checker found no violation but these stalls. A failed row's output was cut a
 | `chaos random --seed 273157385` | 4.6, **6.2, 5.5** |
 | `restart`, at 25,000/s with 12 million accounts | 3.6, in one run. The median shard's backlog lasted 5.1 s and the last one's 5.4, within the goal of twice the median |
 
-These are worse than [the runs of 0.5.0](bugs/restart-stall-on-eight-cores.md#results) in the same layout, on another day. No run alternated with that release or with cd3b9e24, so a regression is possible and not established.
+These are worse than [the runs of 0.5.0](bugs/restart-stall-on-eight-cores.md#results) in the same layout, on another day.
 Accounts have since gained a tag, which makes the snapshots of 12 million 143 MB instead of about 100.
+
+## Against 0.5.0
+
+**The longer stall is a regression.** b744f0d5 (0.5.0) and 3ae2f8cb alternated three times on an otherwise idle virtual machine with 32 AMD EPYC cores, each with its own `bench`.
+In every run, `sessions-restart` had processors 0-7 and `keys-restart` 16-23, at the same time. The host withheld under 1 s per run. The only violations were the stalls in bold.
+A wrapper around `targets.py` read `check.maxWriteStallMs` from failed runs too, so these are no lower bounds. The nodes start again at second 16.
+
+| | `sessions-restart`, 0.5.0 | 3ae2f8cb | `keys-restart`, 0.5.0 | 3ae2f8cb |
+| --- | --- | --- | --- | --- |
+| Longest stall, s | 4.48, 4.86, 4.89 | **6.21, 6.70, 5.30** | 3.92, 4.78, 4.52 | 4.83, **5.48**, 4.71 |
+| Commits in second 21, thousands | 49, 40, 38 | 5.8, 2.9, 8.2 | 17, 10, 11 | 5.7, 2.2, 11 |
+| Processor seconds of `bench` in seconds 16 to 20 | 16, 17, 17 | 10, 10, 10 | 13, 14, 14 | 6.8, 7.1, 6.4 |
+| The same of the nodes | 22, 22, 22 | 27, 27, 27 | 25, 24, 24 | 30, 30, 30 |
+| Commits per second of the whole run, thousands | 39, 39, 41 | 52, 47, 49 | 22, 23, 23 | 36, 35, 37 |
+
+`bench` is not the cause: it leaves the nodes more processor time than in 0.5.0. Both builds have their first commits in second 19 or 20, but those of 3ae2f8cb rise more slowly. The ranges of `keys-restart` overlap.
+
+Two builds in between then ran `sessions-restart` side by side on those two sets of processors, three times, on another machine of the same kind. They did not alternate with the builds above.
+
+| | f6c8633e, before I/O threads and keyed batches | cd3b9e24, before this entry's changes |
+| --- | --- | --- |
+| Longest stall, s | 4.04, 4.53, 4.62 | 4.28, **5.19**, 4.12 |
+| Commits in second 21, thousands | 37, 38, 62 | 42, 17, 65 |
+
+**That suggests a cause after cd3b9e24, possibly among this entry's changes.** It is no proof: the machine and the neighbouring cluster differed, and cd3b9e24 exceeded 5 s here and in the two runs at the top.
+
+## Other rows at full size
+
+Each is one run of 3ae2f8cb, alone on 32 cores. None had a violation. [The manual](../docs/performance.md#restarts-and-failover) has their stalls and waits.
+
+| Row | Steal, s | Finding |
+| --- | --- | --- |
+| `kill-two` | 5.7 | p99 was 150 ms in the second of the kill, and 101 ms two seconds after the return |
+| `busy-pause` | 17 | The median second's p99 was 24 ms before the pause, and 37 ms during it |
+| `busy-kill` | 5.9 | Four nodes carried the 200,000/s with a p99 of 54 ms. **From 3 s after the fifth had returned, commits fell to 96,000 to 130,000/s for 6 s**, and p99 rose to 5.7 s. That is not traced |
+| `busy-restart` | 56 | The median shard's backlog lasted 10.3 s and the last one's 13.5 s, within the goal of twice the median |
+| `large-restart` | | No result: the run was terminated at a timeout of 300 s, in an unknown phase |
 
 ## What stands in the way
 
@@ -80,7 +117,5 @@ Accounts have since gained a tag, which makes the snapshots of 12 million 143 MB
   The election, the term fence, the Resolve and the resent append then took 0.2 to 0.4 s each, because each needs two or three iterations of cold, saturated loops.
 - **Page faults.** Restoring 12 million accounts took 0.02 to 0.87 s of system time in a virtual machine.
 
-The next steps are to alternate this code with 0.5.0, to have the two lagging nodes copy different shards first, and to hold reads and deliveries back until a node's shards have committed once.
+The next steps are to alternate this code with cd3b9e24 and revert this entry's changes one at a time, to have the two lagging nodes copy different shards first, and to hold reads and deliveries back until a node's shards have committed once.
 In one restart of about thirty, a node with 91 MB to apply stayed unrecovered for 4 s, and then raised the term of every shard. That is not traced.
-
-The rows `large-restart`, `busy-restart`, `busy-kill`, `busy-pause` and `kill-two` of `benchmarks/targets.py` have not been run at full size.

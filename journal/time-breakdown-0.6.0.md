@@ -120,6 +120,25 @@ The only quiet run of `production` is the one of 48 s that mixed [the variants](
 In `peak`, confirmation fell from 0.23 to 0.14 ms, so it explains only a third of the distance to 1e01aa45. Replication alone takes the model's whole wait, and the generator is 3.3 ms late at p99, which is beyond the goal for p99.9 by itself.
 In `production`, [the queues of the peers' I/O threads](packets-per-transfer.md#what-stands-in-the-way) come on top of the loops'.
 
+## The last series
+
+3ae2f8cb, 1e01aa45 and the model alternated three times on another machine of the same kind, with the same commands. No run failed or was discarded, and no release had a violation or an election.
+[The manual](../docs/performance.md#peak-workload) has the waits and the server cores. **No goal is met, and 3ae2f8cb had a higher p50 and p99 than 1e01aa45 in every round of both rows.**
+
+| | `production` | `peak` |
+| --- | --- | --- |
+| steal: 3ae2f8cb | **11**, 1.1, 2.1 | **23**, 0.4, 0.5 |
+| steal: 1e01aa45 | **6.6**, 3.2, 0.2 | 0.6, 0.4, 2.6 |
+| steal: the model | 0.2, 0.1, 0.1 | 0.1, 0.1, 0.1 |
+| p99 of the generator, ms | 0.88, 0.46, 0.38 | 4.0, 3.0, 3.5 |
+| mean of the network, ms | 0.55, 0.45, 0.48 | 0.62, 0.39, 0.47 |
+| mean of forwarding, ms | 0.58, 0.52, 0.53 | 0 |
+| p50 of replication, ms | 1.62, 1.38, 1.41 | 1.21, 0.84, 0.95 |
+| p50 of confirmation, ms | 0.87, 0.75, 0.78 | 0.28, 0.12, 0.15 |
+| the median loop computes | 74%, 72%, 73% | 57%, 53%, 55% |
+
+The stages are those of 3ae2f8cb. By the medians, p99.9 is 8.8 and 8.5 times the model's, after 5.3 and 5.2 in the first series. That is mostly because the model's fell to 1.5 ms.
+
 ## What stands in the way
 
 - **One loop per node is still busy in the keyed rows**, for about 80% of the time in `production` and 90% at 150,000/s. So [each hop waits for the loop's other work](io-threads.md#what-stands-in-the-way), whose profile is flat.
