@@ -74,6 +74,7 @@ ROWS = {
     "4-cores": Row("peak", LATENCY, core_count=4),
     "8-cores": Row("peak", LATENCY, core_count=8),
     "400-shards": Row("peak", LATENCY, core_count=8, shard_count=400),
+    "200-processes": Row("peak", LATENCY, shard_count=200, cluster_options=("--nodes", "200")),
     "3-nodes": Row("many-shards", LATENCY, cluster_options=THREE_NODES),
     "2000-shards": Row("many-shards", LATENCY, shard_count=2000, cluster_options=THREE_NODES),
     "capacity": Row("capacity-64-clients", CAPACITY, rate=1_000_000),
