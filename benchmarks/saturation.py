@@ -3,7 +3,8 @@
 
 Prints each second's waits, the stages of a transfer, the processor time of each kind of thread, the disks' writes
 (lowest/median/highest second), and the garbage collections.
-With `--profile`, async-profiler samples the last seconds of the load, which slows them.
+With `--profile`, async-profiler samples the last seconds of the load, which slows them. It needs
+`mvn dependency:get -Dartifact=tools.profiler:async-profiler:4.6`.
 
 Example: benchmarks/saturation.py --steps 300000:10 500000:10 --cluster='--nodes 10' --profile cpu alloc
 """

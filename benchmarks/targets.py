@@ -74,7 +74,7 @@ ROWS = {
     "4-cores": Row("peak", LATENCY, core_count=4),
     "8-cores": Row("peak", LATENCY, core_count=8),
     "400-shards": Row("peak", LATENCY, core_count=8, shard_count=400),
-    "200-processes": Row("peak", LATENCY, shard_count=200, cluster_options=("--nodes", "200")),
+    "200-processes": Row("peak", LATENCY, cluster_options=("--nodes", "200")),
     "3-nodes": Row("many-shards", LATENCY, cluster_options=THREE_NODES),
     "2000-shards": Row("many-shards", LATENCY, shard_count=2000, cluster_options=THREE_NODES),
     "capacity": Row("capacity-64-clients", CAPACITY, rate=1_000_000),
@@ -117,7 +117,11 @@ CHAOS_ROW = Row("peak", STALL, core_count=8)
 
 
 class RunError(Exception):
-    """A run failed or gave a wrong answer."""
+    """A run failed or gave a wrong answer. `output` is the standard output of the failed command."""
+
+    def __init__(self, message: str, output: str) -> None:
+        super().__init__(message)
+        self.output = output
 
 
 def run_command(command: list[Any], environment: dict[str, str]) -> str:
@@ -129,7 +133,7 @@ def run_command(command: list[Any], environment: dict[str, str]) -> str:
             process.terminate()
     if process.returncode != 0:
         findings = re.findall(r'"(?:violationCounts":\s*{[^}]*}|unsettled":\s*\d+|message":\s*"[^"]*")', output)
-        raise RunError(f"exit code {process.returncode}: {' '.join(findings[:5])} {errors[-600:]}")
+        raise RunError(f"exit code {process.returncode}: {' '.join(findings[:5])} {errors[-600:]}", output)
     return output
 
 
@@ -237,8 +241,8 @@ def compute_figures(result: Json) -> Figures:
         **(compute_fault_figures(result) if result["faults"] else {}),
         **(compute_backlog_figures(result) if result["faults"] and result.get("backlogs") else {}),
         **({"shardP99Ms": result["worstShard"]["p99Ms"]} if "worstShard" in result else {}),
-        "stallMs": result["check"]["maxWriteStallMs"],
-        "creditP99Ms": result["creditLag"]["p99Ms"],
+        **({"stallMs": result["check"]["maxWriteStallMs"]} if "maxWriteStallMs" in result["check"] else {}),
+        **({"creditP99Ms": result["creditLag"]["p99Ms"]} if "creditLag" in result else {}),
         "resolveP99Ms": result["resolves"]["p99Ms"],
         "sendLagP99Ms": result["sendLag"]["p99Ms"],
         "overloadRate": statistics.mean(overloaded),
@@ -289,7 +293,18 @@ def measure_run(row_name: str, row: Row, system: System, workload: Json, argumen
     with arguments.results.open("a") as output:
         print(json.dumps({"row": row_name, "system": system.name} | steal | result), file=output)
     figures = result if system.name == MODEL else compute_figures(result)
-    return {name: figures[name] for name in row.figures.split() if name in figures} | steal
+    return select_figures(row, figures) | steal
+
+
+def select_figures(row: Row, figures: Figures) -> Figures:
+    return {name: figures[name] for name in row.figures.split() if name in figures}
+
+
+def format_failure(row: Row, error: RunError) -> str:
+    """Starts with the row's figures if `bench` ran to its end, and only its check failed."""
+    if row is CHAOS_ROW or '"timeline"' not in error.output:
+        return str(error)
+    return f"{format_figures(select_figures(row, compute_figures(json.loads(error.output))), {})}, {error}"
 
 
 def format_figures(figures: Figures, baseline: Figures) -> str:
@@ -366,7 +381,7 @@ def main() -> int:
                 print(f"{row_name} {system.name}: {format_figures(results[-1], {})}", flush=True)
             except RunError as error:
                 failure_count += 1
-                print(f"{row_name} {system.name}: FAILED, {error}", flush=True)
+                print(f"{row_name} {system.name}: FAILED, {format_failure(row, error)}", flush=True)
     print()
     print_medians(runs)
     if failure_count:
