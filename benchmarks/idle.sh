@@ -5,7 +5,7 @@ set -euo pipefail
 benchmarks=$(cd "$(dirname "$0")" && pwd)
 # shellcheck source=benchmarks/local-cluster.sh
 source "$benchmarks/local-cluster.sh"
-duration_seconds=${2:-15}
+duration_seconds=${2:-120}
 
 get_cpu_ticks() {
   for pid in "${node_pids[@]}"; do cat "/proc/$pid/stat"; done | awk '{total += $14 + $15} END {print total}'
@@ -17,7 +17,7 @@ count_elections() {
 
 fencelog cluster up --base-port "$base_port" "${@:3}" >/dev/null
 mapfile -t node_pids < <(cat "$directory"/cluster/node-*/pid)
-# The compilations of the start must have ended.
+# The compilations that follow the start take most of an idle node's time for about two minutes.
 sleep "$duration_seconds"
 start_ticks=$(get_cpu_ticks) start_elections=$(count_elections)
 sleep "$duration_seconds"
