@@ -56,8 +56,8 @@ public final class SeedRunner {
                 .filter(value -> value.getName().equals(mixName))
                 .findFirst();
         if (mix.isEmpty()) {
-            System.err.println(
-                    "MIX=" + mixName + " is invalid; expected default, archive, chaos, generations or rollback");
+            System.err.println("MIX=" + mixName + " is invalid; expected one of "
+                    + Stream.of(Mix.values()).map(Mix::getName).toList());
             System.exit(2);
         }
         ExecutorService executor = Executors.newFixedThreadPool(Integer.parseInt(arguments[2]));
