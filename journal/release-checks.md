@@ -34,7 +34,7 @@ Reference counting still frees each reply, so memory grows only with the history
 
 | Mix | Seeds | Failures |
 | --- | --- | --- |
-| default | 20,000 | [a tie](bugs/outvoted-replica-makes-tie.md); [a hung member](bugs/hung-member-blocks-digest-survey.md), twice; [a stale round trip](bugs/stale-round-trip-delays-snapshot.md), twice, which is open; seed 29136 |
+| default | 20,000 | [a tie](bugs/outvoted-replica-makes-tie.md); [a hung member](bugs/hung-member-blocks-digest-survey.md), twice; [a stale round trip](bugs/stale-round-trip-delays-snapshot.md), twice; seed 29136 |
 | `ledger` | 2,000 | [a false expiry](bugs/incomplete-index-expires-hold-key.md) |
 | `generations` | 400 | [an unsaved verdict](bugs/timed-resolve-is-not-saved.md) |
 | `archive` | 300 | none |

@@ -22,7 +22,10 @@ public interface Peers {
     /** Returns the silence after which {@code nodeId} counts as failed. */
     long getFailureTimeoutMillis(int nodeId);
 
-    /** Returns the latest round trip of heartbeats with {@code nodeId}, or 0 before the first. */
+    /**
+     * Returns the latest round trip of heartbeats with {@code nodeId}, or 0 before the first. Once the sample is older than both its own
+     * value and the quorum timeout, returns at most {@link #getBaseRoundTripMillis}, so that one delay does not hide a later failure.
+     */
     long getRoundTripMillis(int nodeId);
 
     /** Returns the shortest recent round trip with {@code nodeId}, which is mostly distance. */

@@ -2,10 +2,13 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.replica.core.ReplicaMetrics;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -93,6 +96,31 @@ class LongRoundTripScenarioTest extends Scenario {
 
         int followerId = getReplica(5).isLeading() ? 4 : 5;
         assertThat(awaitReply(sendAppend(followerId, 1))).isInstanceOf(Reply.Applied.class);
+    }
+
+    /** The last round trip that node 5 measures with its leader is that of a heartbeat which arrives 2.5 s late. */
+    @Test
+    void forwardedCallDoesNotWaitForAnOutdatedRoundTrip() {
+        List<PeerMessage.Heartbeat> lateHeartbeats = new ArrayList<>();
+        network.dropPackets(packet -> packet.senderId() == 1
+                && packet.receiverId() == 5
+                && packet.message() instanceof PeerMessage.Heartbeat heartbeat
+                && heartbeat.timing().echoMicros() > 0
+                && lateHeartbeats.isEmpty()
+                && lateHeartbeats.add(heartbeat));
+        events.runFor(2500);
+        network.dropPackets(packet -> packet.senderId() == 5 && packet.receiverId() == 1);
+        events.runFor(60);
+        cluster.getNode(5).getProcess().getNode().onPeerMessage(1, lateHeartbeats.get(0));
+        long forwardedCount = getCount(ReplicaMetrics.Event.FORWARDED_CALLS);
+
+        CompletableFuture<Reply> reply = sendAppend(5, 1);
+        events.runFor(1500);
+        assertThat(getCount(ReplicaMetrics.Event.FORWARDED_CALLS)).isGreaterThan(forwardedCount);
+        assertThat(reply).isNotDone();
+        events.runFor(1000);
+
+        assertThat(reply).isCompletedWithValueMatching(Reply.Failure.class::isInstance);
     }
 
     private void raiseDelayUnderLoad(Predicate<Packet> links) {

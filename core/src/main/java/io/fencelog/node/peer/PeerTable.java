@@ -47,6 +47,8 @@ public final class PeerTable implements Peers {
         long heartbeatMillis;
         long replicationIteration;
         long roundTripMillis;
+        /** When a heartbeat of this peer last echoed one of this node's, and so measured {@link #roundTripMillis}. */
+        long echoMillis;
         /** From when leaders may return to this peer. */
         long returnMillis;
         /** A decaying maximum of the gaps between heartbeats, which raises the timeout on a busy machine. */
@@ -116,6 +118,9 @@ public final class PeerTable implements Peers {
         peer.isOutOfSpace = (heartbeat.refusedGrowthMask() & DiskLimit.getMask(level)) != 0;
         peer.heartbeat = heartbeat;
         peer.heartbeatMillis = clock.getAsLong();
+        if (heartbeat.timing().echoMicros() > 0) {
+            peer.echoMillis = peer.heartbeatMillis;
+        }
         positions.observePeer(nodeId, heartbeat.diskPosition());
     }
 
@@ -259,7 +264,12 @@ public final class PeerTable implements Peers {
 
     @Override
     public long getRoundTripMillis(int nodeId) {
-        return getPeer(nodeId).roundTripMillis;
+        Peer peer = getPeer(nodeId);
+        // A link that works echoes heartbeats continuously, however long its round trip is.
+        long maxAgeMillis = Math.max(peer.roundTripMillis, tuning.quorumTimeoutMillis());
+        return clock.getAsLong() - peer.echoMillis <= maxAgeMillis
+                ? peer.roundTripMillis
+                : Math.min(peer.roundTripMillis, (long) peer.roundTrips.getBaseMillis());
     }
 
     @Override
