@@ -154,6 +154,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [TLS identities with eight hexadecimal digits shared one quota of client IDs](dated-identities-share-client-id-quota.md)
 - [Partly open: a delayed fence or opening ended a later session after a recovery](delayed-fence-ends-session-after-recovery.md)
 - [The HTTP fence denied a running session after a recovery](fence-after-lost-grant.md)
+- [A committed void was answered `FENCED`](fence-during-lookup-hides-void.md)
 - [A fenced client still sent keyed appends](fenced-client-keyed-appends.md)
 - [A fenced Java client posted new keyed payments after a recovery](fenced-client-pays-after-recovery.md)
 - [A fenced client kept reading](fenced-client-reads.md)
@@ -241,7 +242,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Restarts, catch-up and slow links
 
-- [Open: a stale round trip lengthens the timeouts for a node that has failed](stale-round-trip-delays-snapshot.md)
+- [A stale round trip lengthened the timeouts for a node that had failed](stale-round-trip-delays-snapshot.md)
 - [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)
 - [A large append stayed unknown on a shared slow link](bypass-starves-large-append.md)

@@ -2,10 +2,12 @@ package io.fencelog.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.ErrorCode;
 import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.LedgerQuery;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
@@ -46,6 +48,19 @@ class HoldScenarioTest extends Scenario {
 
         assertThat(RecordVerdict.ofFirstRecord(sendKeyed("reversal", VOID)).status())
                 .isEqualTo(RecordVerdict.Status.PAYLOAD_MISMATCH);
+        assertThat(placeHold(1000)).isInstanceOf(Reply.Applied.class);
+    }
+
+    @Test
+    void voidOfAnEndedSessionCancelsNoHold() {
+        callWithRetries(new Command.Close(SESSION), SHARD);
+        Command.Append append =
+                new KeyedPayment(Payment.create(simulation.context, VOID, 0), "reversal").createAppend();
+
+        assertThat(awaitReply(sendCall(1, KeyedBatch.addSender(append, SESSION))))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.FENCED));
         assertThat(placeHold(1000)).isInstanceOf(Reply.Applied.class);
     }
 

@@ -3,6 +3,9 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.ledger.LedgerOperation;
+import io.fencelog.protocol.Command;
+import io.fencelog.protocol.KeyedBatch;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.RecordVerdict.Status;
 import io.fencelog.protocol.Reply;
@@ -163,12 +166,41 @@ class KeyRaceScenarioTest extends KeyScenario {
     }
 
     /** Restarts with no memory for filters, so that a new key within the range of a run waits for the leader's key reader. */
+    @Test
+    void voidThatCommitsBeforeItsFenceIsNotFencedByAnEarlierLookup() {
+        startClusterWithoutKeyFilters();
+        long account = LedgerModel.findAccounts(SHARD, 1)[0];
+        Payment reversal = Payment.create(simulation.context, new LedgerOperation.VoidHold(account, "auth", null), 0);
+        assertThat(settle(new KeyedPayment(reversal, "auth").createResolve())).isEqualTo(Status.NEVER);
+        Request append = KeyedBatch.addSender(new KeyedPayment(reversal, "reversal").createAppend(), SESSION);
+        ActiveFault delay = network.dropPackets(packet -> packet.message() instanceof RaftMessage.AppendEntries entries
+                && !entries.entries().isEmpty());
+        long lastIndex = getLog(1).getLastIndex();
+        CompletableFuture<Reply> original = sendCall(1, append);
+        simulation.waitUntil("void-proposed", () -> getLog(1).getLastIndex() > lastIndex);
+        ActiveFault hang = cluster.getNode(1).getProcess().hangKeyReader();
+        CompletableFuture<Reply> repetition = sendCall(1, append);
+        events.runFor(20);
+        delay.heal();
+        assertThat(awaitAnswer(original)).isEqualTo(Status.APPLIED);
+        callWithRetries(new Command.Close(SESSION), SHARD);
+        assertThat(repetition).isNotDone();
+        hang.heal();
+
+        assertThat(awaitAnswer(repetition)).isEqualTo(Status.DUPLICATE);
+    }
+
     private ActiveFault hangLookups() {
+        startClusterWithoutKeyFilters();
+        return cluster.getNode(1).getProcess().hangKeyReader();
+    }
+
+    /** Afterwards, node 1 reads a file for each lookup of an absent key. */
+    private void startClusterWithoutKeyFilters() {
         Profile profile = Profile.createFixed(1);
         startCluster(profile.withStorageOptions(profile.storageOptions().withKeyMemoryBytes(16)));
         commitKeys(100, this::createKeyed);
         saveSnapshot(1);
         events.runFor(2000);
-        return cluster.getNode(1).getProcess().hangKeyReader();
     }
 }

@@ -51,7 +51,9 @@ public final class PrerequisiteKeys {
             return;
         }
         keys.searchIndex(KeyId.of(batch), lookup -> {
-            if (lookup instanceof KeyLookup.Settled) {
+            // The key is not reserved, so another copy may have committed between this lookup's start and the fence.
+            // A fence is permanent: KeyRequests answers under a reservation, and proposes nothing.
+            if (lookup instanceof KeyLookup.Settled || keys.findSenderFence(append) != null) {
                 callback.accept(null);
                 return;
             }
@@ -66,7 +68,6 @@ public final class PrerequisiteKeys {
 
     private Reply.@Nullable Failure findRefusal(Command.Append append, boolean isReplay) {
         Reply.Failure refusal = keys.findTimeRefusal(append);
-        refusal = refusal == null ? keys.findSenderFence(append) : refusal;
         return refusal == null ? state.findKeyedRefusal(append.batch(), isReplay) : refusal;
     }
 
