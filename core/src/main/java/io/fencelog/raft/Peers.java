@@ -24,7 +24,7 @@ public interface Peers {
 
     /**
      * Returns the latest round trip of heartbeats with {@code nodeId}, or 0 before the first. Once the sample is older than both its own
-     * value and the quorum timeout, returns at most {@link #getBaseRoundTripMillis}, so that one delay does not hide a later failure.
+     * value and the quorum timeout, returns at most half that timeout, so that one delay does not hide a later failure.
      */
     long getRoundTripMillis(int nodeId);
 

@@ -269,7 +269,7 @@ public final class PeerTable implements Peers {
         long maxAgeMillis = Math.max(peer.roundTripMillis, tuning.quorumTimeoutMillis());
         return clock.getAsLong() - peer.echoMillis <= maxAgeMillis
                 ? peer.roundTripMillis
-                : Math.min(peer.roundTripMillis, (long) peer.roundTrips.getBaseMillis());
+                : Math.min(peer.roundTripMillis, tuning.quorumTimeoutMillis() / 2);
     }
 
     @Override
