@@ -3,6 +3,7 @@ package io.fencelog.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.protocol.CatchUpMessage;
+import io.fencelog.protocol.ChunkRequest;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.RaftMessage;
 import io.fencelog.protocol.Reply;
@@ -189,6 +190,26 @@ class NeededReplicaScenarioTest extends Scenario {
         partition.heal();
 
         commitPayments(1);
+    }
+
+    @Test
+    void followerLeavesADonorThatFailsDuringTheComparisonOfResults() {
+        commitPayments(5);
+        ActiveFault partition = network.partitionNodes(List.of(5));
+        commitPayments(300);
+        evictLogs(List.of(1, 2, 3, 4));
+        List<Packet> fetches = new ArrayList<>();
+        network.dropPackets(packet -> packet.receiverId() == 1
+                && ChunkMessages.isFetch(packet.message(), ChunkRequest.FetchResults.class)
+                && fetches.add(packet));
+        partition.heal();
+        simulation.waitUntil("comparison-starts", () -> !fetches.isEmpty());
+
+        crashNodes(List.of(1, 4));
+        long crashMillis = events.getNowMillis();
+        commitPayments(1);
+
+        assertThat(events.getNowMillis() - crashMillis).isLessThan(1500);
     }
 
     private void createBacklogBeyondSnapshot() {

@@ -64,6 +64,12 @@ final class ResultComparison extends ComparisonReceiver {
         (keys == null ? this : keys).onReply(reply);
     }
 
+    /** Returns for how long a chunk of the donor has been outstanding, or 0 if none is. */
+    long getWaitedMillis() {
+        ChunkReceiver receiver = keys == null ? this : keys;
+        return receiver.isFetching() ? receiver.getIdleMillis() : 0;
+    }
+
     long getLastIndex() {
         return range.toIndex();
     }

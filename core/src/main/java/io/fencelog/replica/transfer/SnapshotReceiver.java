@@ -368,7 +368,11 @@ final class SnapshotReceiver extends ChunkReceiver {
         if (isFetching()) {
             return getIdleMillis();
         }
-        return step == Step.APPLYING_TAIL ? Objects.requireNonNull(tail).getWaitedMillis() : 0;
+        if (step != Step.APPLYING_TAIL) {
+            return 0;
+        }
+        return Math.max(
+                Objects.requireNonNull(tail).getWaitedMillis(), comparison == null ? 0 : comparison.getWaitedMillis());
     }
 
     private boolean isTrusted() {
