@@ -101,6 +101,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Idempotency keys
 
+- [A deposed leader refused a settled key for lack of a time](deposed-leader-refuses-settled-key.md)
 - [A leader that lacked keys reported an open hold's key as expired](incomplete-index-expires-hold-key.md)
 - [Partly open: an abandoned key paid again](abandoned-key-pays-again.md)
 - [An abandoned UUIDv7 from a clock over 60 s ahead paid again](abandoned-uuid7-of-fast-clock-pays-again.md)
@@ -242,6 +243,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Restarts, catch-up and slow links
 
+- [A comparison of results waited 2 s for a donor that had failed](comparison-waits-for-failed-donor.md)
 - [A stale round trip lengthened the timeouts for a node that had failed](stale-round-trip-delays-snapshot.md)
 - [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)

@@ -87,7 +87,7 @@ final class LeaderService {
         GrowthFilter growth = new GrowthFilter(replica, context.host());
         sessions = new SessionRequests(replica, context, applied, proposals, opener, growth);
         KeyLossFilter losses = new KeyLossFilter(replica, context);
-        keys = new KeyRequests(replica, context, proposals, growth, losses);
+        keys = new KeyRequests(replica, context, proposals, reads, growth, losses);
         keyedBatches = new KeyedAppendBatches(replica, context, validator, proposals, keys, losses, this::appendAlone);
         KeyExpiry keyExpiry = new KeyExpiry(replica, context, proposals);
         dataLoss = new DataLossService(replica, context, catchUp, confirmation, proposals, keys, keyExpiry, sessions);

@@ -242,6 +242,28 @@ class KeyTimeScenarioTest extends KeyScenario {
         assertThat(settle(hold.createAppend())).isEqualTo(Status.NEVER);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void deposedLeaderDoesNotRefuseASettledKeyAsAbsent(boolean isVoid) {
+        LedgerOperation operation = isVoid
+                ? new LedgerOperation.VoidHold(ACCOUNT, "auth", null, SimulatedClock.getTrueWallMillis(events))
+                : new LedgerOperation.Deposit(ACCOUNT, 1);
+        KeyedPayment payment =
+                KeyedPayment.createTimed(simulation.context, Payment.create(simulation.context, operation, 0));
+        restrictCandidates(List.of(2));
+        network.dropPackets(packet -> packet.isBetweenNodes() && packet.hasEndpoint(1));
+        simulation.waitUntil("node-2-serves", () -> getReplica(2).isServing());
+        assertThat(awaitAnswer(sendCall(2, payment.createAppend()))).isEqualTo(Status.APPLIED);
+        assertThat(getReplica(1).isServing()).isTrue();
+
+        KeyedPayment untimed = payment.withTime(KeyTimes.NO_TIME);
+        List<CompletableFuture<Reply>> calls =
+                List.of(sendCall(1, untimed.createAppend()), sendCall(1, untimed.createResolve()));
+
+        assertThat(calls).map(this::awaitAnswer).containsOnly(ErrorCode.NO_QUORUM);
+        assertThat(settle(untimed.createAppend())).isEqualTo(Status.DUPLICATE);
+    }
+
     private Request createVoid(KeyedPayment hold) {
         LedgerOperation operation =
                 new LedgerOperation.VoidHold(ACCOUNT, hold.idempotencyKey(), null, hold.createdAtMillis());

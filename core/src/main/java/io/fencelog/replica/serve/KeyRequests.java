@@ -40,6 +40,7 @@ public final class KeyRequests implements LeaderTask {
     private final KeyIndex index;
     private final ShardState state;
     private final ProposalQueue proposals;
+    private final ReadQueue reads;
     private final GrowthFilter growth;
     private final AbsentKeyPolicy losses;
     private final KeyTimeRules times;
@@ -54,11 +55,13 @@ public final class KeyRequests implements LeaderTask {
             ReplicaCore replica,
             ReplicaContext context,
             ProposalQueue proposals,
+            ReadQueue reads,
             GrowthFilter growth,
             AbsentKeyPolicy losses) {
         this.replica = replica;
         this.context = context;
         this.proposals = proposals;
+        this.reads = reads;
         this.growth = growth;
         index = replica.getKeyIndex();
         state = replica.getState();
@@ -111,6 +114,23 @@ public final class KeyRequests implements LeaderTask {
     /** See {@link KeyTimeRules#findAbsenceRefusal}. It precedes the proposal of every absent key. */
     Reply.@Nullable Failure findTimeRefusal(KeyId id, long createdAtMillis) {
         return times.findAbsenceRefusal(id, createdAtMillis);
+    }
+
+    /**
+     * Passes {@code failure} to {@code callback}. A deposed leader may lack a key that has a verdict, so the refusal of an absent key
+     * first waits for a read round, and yields to the failure of that round.
+     */
+    void confirmRefusal(Reply.Failure failure, Consumer<? super Reply.Failure> callback) {
+        if (failure.code() != ErrorCode.INVALID_REQUEST && failure.code() != ErrorCode.KEY_EXPIRED) {
+            callback.accept(failure);
+        } else if (stopFailure != null) {
+            callback.accept(stopFailure);
+        } else {
+            reads.add(
+                    new Request.Describe(),
+                    reply -> callback.accept(reply instanceof Reply.Failure readFailure ? readFailure : failure));
+            replica.requestFlush();
+        }
     }
 
     /** As {@link #storeLostKey(KeyId, Consumer)}, for the key of {@code append} in any spelling. */
@@ -446,7 +466,11 @@ public final class KeyRequests implements LeaderTask {
 
         private void sendReply(Reply reply) {
             context.metrics().countNeverVerdicts(reply);
-            callback.accept(reply);
+            if (reply instanceof Reply.Failure failure) {
+                confirmRefusal(failure, callback);
+            } else {
+                callback.accept(reply);
+            }
         }
     }
 }

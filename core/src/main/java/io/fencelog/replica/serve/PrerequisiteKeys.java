@@ -61,7 +61,7 @@ public final class PrerequisiteKeys {
             if (refusal == null) {
                 sendResolve(key, isReplay, callback);
             } else {
-                callback.accept(refusal);
+                keys.confirmRefusal(refusal, callback);
             }
         });
     }
