@@ -328,5 +328,6 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 ## Tests
 
 - [Bench reported credits as lost while they were in transit](bench-reads-growing-logs.md)
+- [The check of deletions took an uncommitted entry for a copy](uncommitted-entry-counted-as-copy.md)
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)
 - [Partly open: an upgraded replica discarded the last copy of a key, and a learner stayed empty](two-failing-seeds.md)

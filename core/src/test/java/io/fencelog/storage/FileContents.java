@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.BiPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -29,6 +30,7 @@ public final class FileContents {
             "(?:leftover_|damaged_|preserved_)?((wal-reserve|keys|open|segment|lost-history)_(-?\\d+)[^.]*).*");
 
     private final FileHeader header;
+    private final BiPredicate<Integer, LogEntry> walEntryFilter;
 
     /** By the identity of the array, which a disk replaces whenever the file changes. */
     private final Map<byte[], Set<Item>> cachedItems = new WeakHashMap<>();
@@ -42,7 +44,9 @@ public final class FileContents {
     /** A key in a run, or in the log entry that settled it. */
     public record StoredKey(int shard, KeyId id) implements Item {}
 
-    public FileContents(String clusterId) {
+    /** Ignores the entries of WAL files for whose shard and entry {@code walEntryFilter} returns false. */
+    public FileContents(String clusterId, BiPredicate<Integer, LogEntry> walEntryFilter) {
+        this.walEntryFilter = walEntryFilter;
         header = FileHeader.of(clusterId);
     }
 
@@ -71,11 +75,15 @@ public final class FileContents {
     }
 
     /** Not cached, because the last entry depends on the next file. */
-    private static Set<Item> readWalItems(MemoryDisk disk, long fileId, byte[] bytes) throws IOException {
+    private Set<Item> readWalItems(MemoryDisk disk, long fileId, byte[] bytes) throws IOException {
         Set<Item> items = new HashSet<>();
         Optional<Identity> identity = Identity.readLatest(disk);
         if (identity.isPresent()) {
-            new WalContents(identity.get().getFrameFormat(), (entry, shard) -> addItems(shard, entry, items))
+            new WalContents(identity.get().getFrameFormat(), (entry, shard) -> {
+                        if (walEntryFilter.test(shard, entry)) {
+                            addItems(shard, entry, items);
+                        }
+                    })
                     .visitEntries(
                             fileId,
                             bytes,

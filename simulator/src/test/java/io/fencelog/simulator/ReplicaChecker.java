@@ -21,8 +21,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.ToLongFunction;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /** Compares the replicas of a node with the {@link CommittedLog} after each iteration of its event loop. */
@@ -267,11 +267,11 @@ final class ReplicaChecker {
     }
 
     /** {@link Replica#getState} would recall a state that this loop iteration has lent. Its worker has not started yet. */
-    static long readState(Replica replica, ToLongFunction<ShardState> getter) {
+    static <T> T readState(Replica replica, Function<ShardState, T> getter) {
         Object applier = readField(ReplicaCore.class, replica, "applier");
         ShardState state = ((AppliedState) readField(Applier.class, applier, "applied")).state;
         state.setLent(false);
-        long value = getter.applyAsLong(state);
+        T value = getter.apply(state);
         state.setLent(replica.isStateLent());
         return value;
     }

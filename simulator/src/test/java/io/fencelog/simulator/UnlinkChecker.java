@@ -1,16 +1,19 @@
 package io.fencelog.simulator;
 
 import io.fencelog.api.RequestId;
+import io.fencelog.protocol.ClusterMetadata;
 import io.fencelog.protocol.Command;
 import io.fencelog.protocol.FailureDetails;
 import io.fencelog.protocol.Generation;
 import io.fencelog.protocol.KeyId;
+import io.fencelog.protocol.LogEntry;
 import io.fencelog.protocol.RecordBatch;
 import io.fencelog.protocol.RecordVerdict;
 import io.fencelog.protocol.Reply;
 import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.replica.Replica;
+import io.fencelog.replica.state.CommittedTerms;
 import io.fencelog.replica.state.ShardState;
 import io.fencelog.storage.FileContents;
 import io.fencelog.storage.FileContents.Item;
@@ -21,9 +24,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Requires that each acknowledged record and key of a file is in the fsynced bytes of some file after that file is
@@ -35,7 +40,7 @@ final class UnlinkChecker {
     private static final long UNKNOWN_GENERATION = Long.MAX_VALUE;
 
     private final SimulatedCluster cluster;
-    private final FileContents contents = new FileContents(SimulatedCluster.CLUSTER_ID);
+    private final FileContents contents = new FileContents(SimulatedCluster.CLUSTER_ID, this::mayHaveCommitted);
 
     /** The records that were acknowledged after the {@link CommittedLog} ended. */
     private final Map<RequestId, Position> acknowledgedPositions = new HashMap<>();
@@ -46,6 +51,9 @@ final class UnlinkChecker {
     private final Map<History, Long> trimOffsets = new HashMap<>();
 
     private final Map<Integer, Long> horizonMillisByShard = new HashMap<>();
+
+    /** The shard of each table of terms that a replica had at a reply after the {@link CommittedLog} ended. */
+    private final Map<CommittedTerms, Integer> shardsByTerms = new IdentityHashMap<>();
 
     private record History(int shard, long generation) {}
 
@@ -58,6 +66,13 @@ final class UnlinkChecker {
     void recordReply(int shard, Request request, Reply reply) {
         if (!(reply instanceof Reply.Applied || reply instanceof Reply.Verdicts)) {
             return;
+        }
+        if (cluster.isHistoryLossPermitted()) {
+            for (SimulatedNode node : cluster.getNodes()) {
+                node.findReplica(shard)
+                        .ifPresent(replica ->
+                                shardsByTerms.put(ReplicaChecker.readState(replica, ShardState::getTerms), shard));
+            }
         }
         if (request instanceof Request.Replay replay) {
             recordReply(shard, replay.request(), reply);
@@ -93,6 +108,18 @@ final class UnlinkChecker {
                     "node=%d removed files=%s with the only copy of %d acknowledged records and keys, such as %s"
                             .formatted(node.id, names, missing.size(), missing.get(0)));
         }
+    }
+
+    /** An entry that no history has committed is no copy, although a retry of its request may have been acknowledged. */
+    private boolean mayHaveCommitted(int shard, LogEntry entry) {
+        if (!cluster.isHistoryLossPermitted() || shard == ClusterMetadata.METADATA_SHARD) {
+            return true;
+        }
+        Stream<CommittedTerms> laterTerms =
+                shardsByTerms.keySet().stream().filter(terms -> shardsByTerms.get(terms) == shard);
+        return Stream.concat(Stream.of(cluster.getLog(shard).getState().getTerms()), laterTerms)
+                .filter(terms -> terms.findFirstTermFrom(0) > 0)
+                .anyMatch(terms -> terms.isCommitted(entry) || terms.isUndecided(entry));
     }
 
     /** Within the tolerated faults, a lost-history file is no copy, because no replica serves its records again. */
