@@ -51,7 +51,9 @@ public final class PrerequisiteKeys {
             return;
         }
         keys.searchIndex(KeyId.of(batch), lookup -> {
-            if (lookup instanceof KeyLookup.Settled) {
+            // The key is not reserved, so another copy may have committed between this lookup's start and the fence.
+            // A fence is permanent: KeyRequests answers under a reservation, and proposes nothing.
+            if (lookup instanceof KeyLookup.Settled || keys.findSenderFence(append) != null) {
                 callback.accept(null);
                 return;
             }
@@ -59,14 +61,13 @@ public final class PrerequisiteKeys {
             if (refusal == null) {
                 sendResolve(key, isReplay, callback);
             } else {
-                callback.accept(refusal);
+                keys.confirmRefusal(refusal, callback);
             }
         });
     }
 
     private Reply.@Nullable Failure findRefusal(Command.Append append, boolean isReplay) {
         Reply.Failure refusal = keys.findTimeRefusal(append);
-        refusal = refusal == null ? keys.findSenderFence(append) : refusal;
         return refusal == null ? state.findKeyedRefusal(append.batch(), isReplay) : refusal;
     }
 
