@@ -33,7 +33,7 @@ class HistoryTestCase(unittest.TestCase):
         self.commit_write(create_deposit(1))
         self.add_call("resolve", create_deposit(2), {"outcome": "never"})
         self.add_call("balance", {"account": ACCOUNT}, {"balance": 5})
-        self.add_call("long_poll", {"shard": SHARD, "from": 0}, {"records": self.records.copy(), "nextOffset": 1})
+        self.add_call("long_poll", {"shard": SHARD, "from": 0}, {"records": self.records.copy(), "nextOffset": 1, "endOffset": 1})
         self.add_call("status", {}, {})
         self.assert_valid()
 

@@ -110,6 +110,11 @@ class ChecksTest(HistoryTestCase):
         self.history.intervals.append(Interval("no_quorum", [NODE], 0, 10))
         self.assert_violation(checks.check_minority_refusal, "kind='balance'")
         self.assert_violation(checks.check_minority_refusal, "kind='resolve'")
+        self.assert_violation(checks.check_minority_refusal, "kind='long_poll'")
+
+    def test_stale_long_poll(self) -> None:
+        self.add_call("long_poll", {"shard": SHARD, "from": 0}, {"records": [], "nextOffset": 0, "endOffset": 0})
+        self.assert_violation(checks.check_linearizability, "stale read")
 
     def test_commit_of_a_fenced_process(self) -> None:
         self.add_call("session", {"clientId": "a"}, {"epoch": 2, "pendingShards": []})

@@ -52,6 +52,23 @@ class HoldChecksTest(HistoryTestCase):
         self.commit_keyed_write(create_keyed_deposit("later"), timestampMillis=99)
         self.assert_violation(checks.check_linearizability, "stale read")
 
+    def test_overdue_hold_on_an_idle_shard(self) -> None:
+        self.history.intervals.append(Interval("idle", [NODE], self.history.calls[-1].start - 0.1, 100))
+        self.assert_violation(ledger_checks.check_idle_expiry, "held=0")
+
+    def test_account_without_a_balance(self) -> None:
+        self.add_call("balance", {"account": ACCOUNT}, {"held": 4})
+        self.assert_violation(checks.check_linearizability, "stale read")
+
+    def test_audit_with_a_violation_or_other_totals(self) -> None:
+        totals = {"depositedAmount": 5, "balanceSum": 3, "uncreditedAmount": 2}
+        findings: Json = {name: [] for name in ("violations", "missingCredits", "unpaidCredits", "orphanedCredits", "missingLegs")}
+        self.add_call("audit", {}, totals | findings | {"currencies": [totals]})
+        self.assert_valid()
+        self.add_call("audit", {}, totals | findings | {"currencies": [totals | {"balanceSum": 4}], "violations": ["a"]})
+        self.assert_violation(ledger_checks.check_audits, "no finding")
+        self.assert_violation(ledger_checks.check_audits, "depositedAmount to equal")
+
     def test_withdrawal_of_a_held_amount(self) -> None:
         self.commit_keyed_write(create_keyed_deposit("withdrawal", 2) | {"operation": "withdrawal"})
         self.assert_violation(ledger_checks.check_ledger, "insufficient_funds")

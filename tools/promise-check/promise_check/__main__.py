@@ -17,9 +17,9 @@ from typing import get_args
 from .analysis import Analysis
 from .backups import restore_backups
 from .checks import CHECKS, TIMING_CHECKS
-from .cluster import Cluster
+from .cluster import ZONE_COUNT, Cluster
 from .faults import FaultInjector
-from .final_reads import read_final_state
+from .final_reads import read_final_state, read_idle_accounts
 from .history import LoadEvent, History
 from .ledger import SHARD_COUNT
 from .operations import decode_operation, decode_result
@@ -35,15 +35,17 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--upgrade-from", type=Path, help="bin/fencelog of the release to start on, 0.4.0 or later")
     parser.add_argument("--archive", action="store_true", help="follow the cluster into an archive, which the nodes read")
     parser.add_argument("--key-retention", type=int, metavar="SECONDS", help="let all idempotency keys expire")
+    parser.add_argument("--zones", action="store_true", help="put the nodes into three zones with round trips of 10 ms")
     arguments = parser.parse_args()
-    if arguments.upgrade_from and (arguments.archive or arguments.key_retention):
-        parser.error("--upgrade-from excludes --archive and --key-retention, which earlier releases lack")
+    if arguments.upgrade_from and (arguments.archive or arguments.key_retention or arguments.zones):
+        parser.error("--upgrade-from excludes --archive, --key-retention and --zones, which earlier releases lack")
     return arguments
 
 
 def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
     injector = FaultInjector(cluster, Random(f"faults {arguments.seed}"))
-    with cluster.run_nodes(f"--proxy --shards {SHARD_COUNT}"):
+    zone_options = f"--zones {ZONE_COUNT} --zone-delay 5" if arguments.zones else ""
+    with cluster.run_nodes(f"--proxy --shards {SHARD_COUNT} {zone_options}"):
         cluster.run_command("config set snapshotIntervalBytes 262144")
         if arguments.archive:
             cluster.configure_archive()
@@ -63,6 +65,7 @@ def record_history(cluster: Cluster, arguments: argparse.Namespace) -> None:
                 injector.inject_heavy_load_faults()
                 injector.inject_faults(arguments.duration)
             cluster.wait_until_healthy()
+        read_idle_accounts(cluster)
         injector.kill_all(cluster.nodes)
         cluster.wait_until_healthy()
         cluster.wait_until_credited()
@@ -87,6 +90,7 @@ def print_coverage(analysis: Analysis) -> None:
     )
     print(f"results: {', '.join(f'{name}: {count}' for name, count in sorted(results.items()))}")
     print(f"expired holds: {sum(replay.model.expired_hold_count for replay in analysis.replays)}")
+    print(f"expired holds on idle shards: {sum(replay.idle_expiry_count for replay in analysis.replays)}")
     intervals = analysis.history.select_intervals("no_quorum")
     minority_count = sum(interval.contains_call(call) for interval in intervals for call in calls if call.status == 503)
     print(f"refusals by nodes without a majority: {minority_count}")
@@ -114,7 +118,9 @@ def main() -> int:
     directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
     print(f"seed={arguments.seed} directory={directory}", flush=True)
     retention_millis = 1000 * (arguments.key_retention or inf)
-    history = History(has_archive=arguments.archive, is_upgraded=bool(arguments.upgrade_from), key_retention_millis=retention_millis)
+    history = History(
+        has_archive=arguments.archive, has_zones=arguments.zones, is_upgraded=bool(arguments.upgrade_from), key_retention_millis=retention_millis
+    )
     # A full collection visits the whole history and stops every client thread, which would count as the nodes' delay.
     gc.disable()
     try:

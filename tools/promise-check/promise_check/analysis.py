@@ -17,6 +17,8 @@ FINAL_READS_MILLIS = 3600 * 1000
 class Replay(NamedTuple):
     model: ShardModel
     results: list[str]
+    # The holds that expired after the last record.
+    idle_expiry_count: int
 
 
 class Analysis:
@@ -122,5 +124,6 @@ class Analysis:
     def _replay_log(self, shard: int) -> Replay:
         model, records = ShardModel(shard), self.logs[shard].values()
         results = [model.apply_record(record) for record in records]
+        busy_count = model.expired_hold_count
         model.expire_holds(max((record["timestampMillis"] for record in records), default=0) + FINAL_READS_MILLIS)
-        return Replay(model, results)
+        return Replay(model, results, model.expired_hold_count - busy_count)

@@ -51,6 +51,20 @@ class ArchiveFollower(Actor):
             cluster.history.calls.append(Call("backup", 0, start, time.monotonic(), request, 200, json.loads(lines[-1])))
 
 
+class ArchivePruner(Actor):
+    """Deletes the archive's older backups beside the follower and the readers. It keeps all records."""
+
+    def run_step(self) -> None:
+        cluster = self.shared.cluster
+        self.shared.stopped.wait(self.random.uniform(10, 30))
+        start, request = time.monotonic(), {"location": ARCHIVE_LOCATION}
+        if any(backup.request == request for backup in cluster.history.select_successes("backup")):
+            command = [str(cluster.launcher), "backup", "prune", "--keep", "60s", str(cluster.directory / ARCHIVE_LOCATION)]
+            result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_SECONDS)
+            status, reply = 500 if result.returncode else 200, {"message": result.stdout + result.stderr}
+            cluster.history.calls.append(Call("prune", 0, start, time.monotonic(), request, status, reply))
+
+
 def restore_backups(original: Cluster, random: Random) -> None:
     """Restores the last backup, an earlier one and the archive's last, each on three nodes. `original` is stopped.
 

@@ -1,4 +1,4 @@
-"""Clients that place and end holds, change account settings, and read statements and the feed."""
+"""Clients that place and end holds, change account settings, and read statements, the feed and the audit."""
 
 import time
 
@@ -7,7 +7,8 @@ from .history import Json, get_paying_account
 from .keys import KeyedWriter
 
 STATEMENT_ROUTE = "GET /v1/ledger/accounts/{account}/entries"
-HOLD_TIMEOUTS_MILLIS = [1, 30, 300, 3000, 24 * 3600 * 1000]
+MAX_SHORT_HOLD_MILLIS = 3000
+HOLD_TIMEOUTS_MILLIS = [1, 30, 300, MAX_SHORT_HOLD_MILLIS, 24 * 3600 * 1000]
 
 
 class CardWriter(KeyedWriter):
@@ -71,3 +72,10 @@ class FeedReader(Actor):
             reply = self.send_call("feed", FEED_ROUTE, {"cursor": self._cursor, "limit": 500, "waitMillis": 100}).reply
             self._cursor = reply.get("nextCursor", reply.get("resumeCursor", self._cursor))
             time.sleep(0 if reply.get("hasMore") else 0.1)
+
+
+class Auditor(Actor):
+    def run_step(self) -> None:
+        if self.shared.cluster.has_current_ledger.wait(0.1):
+            self.send_call("audit", "GET /v1/ledger/audit", {})
+            time.sleep(0.3)

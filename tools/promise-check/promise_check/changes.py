@@ -87,3 +87,18 @@ class SettingChanger(Changer):
 
     def read_value(self) -> Call:
         return self.send_call("settings", "GET /v1/config", {})
+
+
+class LeaderZoneChanger(SettingChanger):
+    """Moves the leaders to a random zone, or ends the preference."""
+
+    NAME = "preferredLeaderZone"
+
+    def run_step(self) -> None:
+        if self._is_acknowledged:
+            self.shared.stopped.wait(self.random.uniform(0, 30))
+        super().run_step()
+
+    def create_change(self, previous_change: Json) -> Json:
+        cluster = self.shared.cluster
+        return {"name": self.NAME, "value": self.random.choice(["", cluster.get_zone(self.random.choice(cluster.nodes))])}

@@ -9,7 +9,7 @@ from .analysis import Analysis
 from .history import NO_REPLY, Call, PaymentKey, RequestId
 from .key_checks import check_key_expiry, check_key_lookups, check_key_verdicts, check_keys_applied_once
 from .ledger import FIRST_STREAM_EPOCH, SHARD_COUNT, get_balance_key, get_shard
-from .ledger_checks import check_credit_origins, check_ledger
+from .ledger_checks import check_audits, check_credit_origins, check_idle_expiry, check_ledger
 from .operations import decode_result, encode_payload, is_credit
 from .restore_checks import check_reopened_keys, check_restored_ledger, check_restored_records, check_restored_verdicts
 from .statement_checks import check_feed, check_statements, find_statement_length
@@ -18,7 +18,7 @@ Check = Callable[[Analysis], Iterator[str]]
 
 MAX_WRITE_GAP_SECONDS = 5
 MAX_STATUS_SECONDS = 1
-READ_KINDS = ("balance", "records", "statement")
+READ_KINDS = ("balance", "records", "long_poll", "statement", "feed", "audit")
 DOCUMENTED_ERRORS = {
     "admin": [(428, "CONDITION_REQUIRED")],
     "altered_write": [(409, "PAYLOAD_MISMATCH")],
@@ -150,7 +150,7 @@ def _find_observed_shard(call: Call) -> int | None:
         return None
     if call.kind == "balance" or (call.kind == "statement" and "before" not in call.request):
         return get_shard(call.request["account"])
-    if call.kind == "records":
+    if call.kind in ("records", "long_poll"):
         return int(call.request["shard"])
     return (
         RequestId.parse(call.request_id).shard if call.kind in ("write", "resolve") and "offset" in call.reply else None
@@ -161,7 +161,7 @@ def _find_read_length(analysis: Analysis, read: Call, shard: int, min_length: in
     if read.is_keyed:
         record = analysis.find_record(read)
         return min_length if record is None or record["offset"] >= min_length else None
-    if read.kind == "records":
+    if read.kind in ("records", "long_poll"):
         return int(read.reply["endOffset"]) if read.reply["endOffset"] >= min_length else None
     if read.kind == "statement":
         return find_statement_length(analysis, read, min_length)
@@ -285,7 +285,7 @@ def check_status_latency(analysis: Analysis) -> Iterator[str]:
             yield f"node={call.node}: status={call.status} after {call.end - call.start:.2f} s, start={call.start}"
 
 
-TIMING_CHECKS: list[Check] = [check_write_availability, check_status_latency]
+TIMING_CHECKS: list[Check] = [check_write_availability, check_status_latency, check_idle_expiry]
 CHECKS: list[Check] = [
     check_durability,
     check_final_verdicts,
@@ -295,6 +295,7 @@ CHECKS: list[Check] = [
     check_payments,
     check_ledger,
     check_credit_origins,
+    check_audits,
     check_keys_applied_once,
     check_key_verdicts,
     check_key_lookups,

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -21,6 +22,7 @@ from .history import LoadEvent, History, Interval, IntervalKind, Json
 
 LAUNCHER = Path(__file__).resolve().parents[3] / "bin" / "fencelog"
 ARCHIVE_LOCATION = "archive"
+ZONE_COUNT = 3
 WAIT_TIMEOUT_SECONDS = 120
 COMMAND_TIMEOUT_SECONDS = 600
 
@@ -69,6 +71,12 @@ class Cluster:
 
     def create_client(self) -> RecordingClient:
         return RecordingClient(self.history, self.base_port)
+
+    def get_zone(self, node: int) -> str:
+        return f"zone-{(node - 1) % ZONE_COUNT + 1}" if self.history.has_zones else ""
+
+    def survives_zone_loss(self, nodes: list[int]) -> bool:
+        return not self.history.has_zones or 2 * max(Counter(map(self.get_zone, nodes)).values()) < len(nodes)
 
     @property
     def runs_old_release(self) -> bool:
@@ -187,7 +195,7 @@ class Cluster:
         path.write_text("0")
 
     def replace_node(self, old_node: int) -> None:
-        new_node = next(self._node_ids)
+        new_node = next(node for node in self._node_ids if self.get_zone(node) == self.get_zone(old_node))
         with self.record_interval("node_down", [old_node]):
             self.run_command(f"node replace {old_node} {new_node} --wait {WAIT_TIMEOUT_SECONDS}s")
             self.nodes = [node for node in self.nodes if node != old_node] + [new_node]

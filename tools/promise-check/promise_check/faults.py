@@ -5,7 +5,7 @@ import sys
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
-from itertools import permutations, product
+from itertools import combinations, permutations, product
 from random import Random
 
 from .cluster import Cluster, wait_until
@@ -38,6 +38,7 @@ class FaultInjector:
             self.lose_only_reachable_copy,
             self.replace_node,
             self.grow_and_shrink,
+            *([self.isolate_zone] * 2 if self._cluster.history.has_zones else []),
         ]
         start = time.monotonic()
         remaining_faults: list[Fault] = []
@@ -99,6 +100,11 @@ class FaultInjector:
 
     def isolate_minority(self, nodes: list[int]) -> None:
         with self._isolate_nodes(self._choose_minority(nodes)):
+            self._sleep_randomly()
+
+    def isolate_zone(self, nodes: list[int]) -> None:
+        get_zone = self._cluster.get_zone
+        with self._isolate_nodes([node for node in nodes if get_zone(node) == get_zone(nodes[0])]):
             self._sleep_randomly()
 
     def swap_majority(self, nodes: list[int]) -> None:
@@ -191,7 +197,12 @@ class FaultInjector:
         cluster.wait_until_healthy()
         cluster.add_nodes(2, kill_node)
         cluster.wait_until_healthy()
-        cluster.remove_nodes(self._random.sample([node for node in cluster.nodes if node != nodes[0]], 2), kill_node)
+        pairs = [
+            list(pair)
+            for pair in combinations(cluster.nodes, 2)
+            if nodes[0] not in pair and cluster.survives_zone_loss([node for node in cluster.nodes if node not in pair])
+        ]
+        cluster.remove_nodes(self._random.choice(pairs), kill_node)
         cluster.wait_until_healthy()
 
     @contextmanager

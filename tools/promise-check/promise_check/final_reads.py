@@ -1,12 +1,16 @@
 """Records the final state, after the load and the faults have ended."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 from .actor import BALANCE_ROUTE, FEED_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE
+from .cards import MAX_SHORT_HOLD_MILLIS
 from .cluster import Cluster, wait_until
 from .history import Call, CallKind, Json, RequestId
 from .keys import build_keyed_call, select_keyed_writes
 from .ledger import ACCOUNTS, CURRENCIES, SHARD_COUNT, get_shard
+
+MAX_EXPIRY_DELAY_SECONDS = 2
 
 
 class ShardReader:
@@ -35,6 +39,9 @@ class ShardReader:
         while offset < bounds["endOffset"]:
             page = self._fetch_reply("records", node, RECORDS_ROUTE, shard | {"from": offset, "limit": 2000})
             offset = max(offset + 1, page["nextOffset"])
+        self.read_accounts(node)
+
+    def read_accounts(self, node: int) -> None:
         for account in ACCOUNTS:
             if get_shard(account) == self._shard:
                 for currency in ({"currency": currency} if currency else {} for currency in CURRENCIES):
@@ -68,6 +75,14 @@ class ShardReader:
 
         wait_until(f"node={node} answers {route} with request={request}", attempt_call)
         return attempts[-1].reply
+
+
+def read_idle_accounts(cluster: Cluster) -> None:
+    """Follows the load, and sends no write that would advance a shard's time."""
+    time.sleep(MAX_SHORT_HOLD_MILLIS / 1000 + MAX_EXPIRY_DELAY_SECONDS)
+    with cluster.record_interval("idle", cluster.nodes):
+        for shard in range(SHARD_COUNT):
+            ShardReader(cluster, shard, []).read_accounts(cluster.nodes[0])
 
 
 def read_final_state(cluster: Cluster) -> None:

@@ -33,8 +33,10 @@ CallKind = Literal[
     "backup",
     "statement",
     "feed",
+    "audit",
+    "prune",
 ]
-IntervalKind = Literal["load", "outage", "no_quorum", "node_down"]
+IntervalKind = Literal["load", "outage", "no_quorum", "node_down", "idle"]
 LoadEvent = Literal["kills", "wipes", "trims"]
 
 # The debited or funded account, and the normalized idempotency key.
@@ -129,7 +131,7 @@ class Interval:
     """A period of the run.
 
     load: the writers run. outage: a majority may be missing. no_quorum: `nodes` certainly have no majority.
-    node_down: `nodes` may be paused or not running.
+    node_down: `nodes` may be paused or not running. idle: the load has ended, and every short hold is overdue.
     """
 
     kind: IntervalKind
@@ -159,6 +161,7 @@ class History:
     load_events: list[LoadEvent] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
     has_archive: bool = False
+    has_zones: bool = False
     is_upgraded: bool = False
     key_retention_millis: float = inf
     # The Unix time at which the monotonic clock was 0.

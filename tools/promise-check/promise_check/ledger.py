@@ -118,12 +118,15 @@ class ShardModel:
                 self.expired_hold_count += 1
                 self._record_state(self._release_hold(key), self._length)
 
+    def get_held_amount(self, key: BalanceKey) -> int:
+        return self._held_amounts[key]
+
     def find_read_length(self, key: BalanceKey, reply: Json, min_length: int) -> int | None:
         """Returns the lowest log length from `min_length` on at which the account had the fields of `reply`."""
         states = self._states[key]
         for index in range(bisect_left(states, min_length, key=lambda state: state.max_length), len(states)):
             # Earlier releases reply with the balance alone.
-            if all(reply.get(name, value) == value for name, value in states[index].fields.items()):
+            if "balance" in reply and all(reply.get(name, value) == value for name, value in states[index].fields.items()):
                 return max(min_length, states[index].min_length) if min_length <= self._length else None
         return None
 

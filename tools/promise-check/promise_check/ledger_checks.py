@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from .analysis import Analysis
-from .ledger import decode_origin
+from .ledger import decode_origin, get_balance_key, get_shard
 from .operations import decode_result
 
 
@@ -28,3 +28,22 @@ def check_credit_origins(analysis: Analysis) -> Iterator[str]:
             origin = analysis.replays[credit.source_shard].model.owed_credits.get(credit)
             if record["requestId"].startswith("shard:") and decode_origin(record) != origin:
                 yield f"expected {origin} in record={record}"
+
+
+def check_audits(analysis: Analysis) -> Iterator[str]:
+    """An audit under load and faults reports no violation or loss, and the deposits of each currency equal its money."""
+    for call in analysis.history.select_successes("audit"):
+        if any(call.reply[name] for name in ("violations", "missingCredits", "unpaidCredits", "orphanedCredits", "missingLegs")):
+            yield f"expected no finding in {call}"
+        for totals in [call.reply, *call.reply["currencies"]]:
+            if int(totals["depositedAmount"]) != int(totals["balanceSum"]) + int(totals["uncreditedAmount"]):
+                yield f"expected depositedAmount to equal balanceSum plus uncreditedAmount in {call}"
+
+
+def check_idle_expiry(analysis: Analysis) -> Iterator[str]:
+    """An idle shard releases each hold within 2 s of its timeout."""
+    for interval in analysis.history.select_intervals("idle"):
+        for call in filter(interval.contains_call, analysis.history.select_successes("balance")):
+            model = analysis.replays[get_shard(call.request["account"])].model
+            if call.reply["held"] != (expected_amount := model.get_held_amount(get_balance_key(call.request))):
+                yield f"expected held={expected_amount} in {call}"

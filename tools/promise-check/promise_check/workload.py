@@ -9,9 +9,9 @@ from contextlib import contextmanager
 from random import Random
 
 from .actor import BALANCE_ROUTE, RECORDS_ROUTE, RESOLVE_ROUTE, WRITER_COUNT, Actor, SharedState, alter_write
-from .backups import ArchiveFollower, BackupTaker
-from .cards import CardWriter, FeedReader, StatementReader
-from .changes import CheckpointChanger, SettingChanger
+from .backups import ArchiveFollower, ArchivePruner, BackupTaker
+from .cards import Auditor, CardWriter, FeedReader, StatementReader
+from .changes import CheckpointChanger, LeaderZoneChanger, SettingChanger
 from .cluster import Cluster
 from .history import Call, Json, RequestId, get_paying_account
 from .keys import KEYED_WRITER_COUNT, KeyedDuplicator, KeyedWriter
@@ -193,7 +193,9 @@ def run_workload(cluster: Cluster, random: Random) -> Iterator[None]:
         *(CardWriter(shared) for _ in range(4)),
         *(StatementReader(shared) for _ in range(2)),
         FeedReader(shared),
-        *([ArchiveFollower(shared)] if cluster.history.has_archive else []),
+        *([ArchiveFollower(shared), ArchivePruner(shared)] if cluster.history.has_archive else []),
+        *([LeaderZoneChanger(shared)] if cluster.history.has_zones else []),
+        Auditor(shared),
     ]
     with ThreadPoolExecutor(len(actors)) as executor, cluster.record_interval("load"):
         futures = [executor.submit(actor.run_steps) for actor in actors]
