@@ -4,7 +4,8 @@ import signal
 import time
 
 from damage_support import ACCOUNT, count_stored_memos, flip_byte, list_files, post_deposits, post_until_snapshot, print_files
-from server_cluster import Cluster, require
+from script_support import require
+from server_cluster import Cluster
 
 
 def damage_record(cluster, pattern, memo):

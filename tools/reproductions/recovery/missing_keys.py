@@ -3,7 +3,7 @@ import os
 import signal
 import time
 
-from server_cluster import require, wait_until
+from script_support import require, wait_until
 
 
 def save_key_runs(cluster):

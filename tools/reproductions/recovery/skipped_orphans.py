@@ -2,7 +2,8 @@
 import re
 import time
 
-from server_cluster import Cluster, create_transfer, find_account, require, wait_until
+from script_support import require, wait_until
+from server_cluster import Cluster, create_transfer, find_account
 
 PAYER_SHARD, PAYEE_SHARD = 0, 1
 PAYER, PAYEE = find_account(PAYER_SHARD, 2), find_account(PAYEE_SHARD, 2)

@@ -12,9 +12,10 @@ import subprocess
 import sys
 import tempfile
 import time
-import traceback
 import zlib
 from pathlib import Path
+
+from script_support import require, run_or_exit, wait_until
 
 BASE_PORT = int(os.environ.get("FENCELOG_BASE_PORT", 28000))
 MIN_WIRE_VERSION, MAX_WIRE_VERSION = 3, 5
@@ -25,38 +26,13 @@ ERROR_CODES = ("NO_QUORUM LEADER_CHANGED OVERLOADED DISK_FULL OUT_OF_ORDER UNAVA
 CLIENT_PORT, HTTP_PORT, PEER_PORT, PROBE_PORT = range(4)
 
 
-class SetupError(Exception):
-    pass
-
-
-def require(condition, message):
-    if not condition:
-        raise SetupError(message)
-
-
 def run_check(check):
     """Runs check(), which returns (holds, got, expected), and exits with 0, 1 or 2."""
-    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    try:
-        holds, got, expected = check()
-    except Exception as error:
-        traceback.print_exc()
-        print(f"got: set-up failure {error!r}; expected: a completed set-up")
-        sys.exit(2)
+    holds, got, expected = run_or_exit(check)
     print(f"got: {got}; expected: {expected}")
     sys.exit(0 if holds else 1)
-
-
-def wait_until(predicate, timeout):
-    deadline = time.monotonic() + timeout
-    while time.monotonic() < deadline:
-        result = predicate()
-        if result:
-            return result
-        time.sleep(0.1)
-    return None
 
 
 def get_port(node, kind):

@@ -17,16 +17,14 @@ import uuid
 import zlib
 from pathlib import Path
 
+from script_support import SetupError
+
 BASE_PORT = int(os.environ.get("FENCELOG_BASE_PORT", 30000))
 HOST = "127.0.0.1"
 CLIENTS = 0  # The node ID in the Hello of a Java client.
 HELLO_NODE_ID_OFFSET = 16  # The frame length, the message header and minWireVersion precede it.
 REQUEST_TIMEOUT_SECONDS = 2
 MAX_QUEUED_BYTES = 4 << 20
-
-
-class SetupError(Exception):
-    pass
 
 
 class Link:
