@@ -44,7 +44,7 @@ class RegionalQueryScenarioTest extends Scenario {
 
     /** An equal share of the node's memory holds 264 such reads. Node 4 is the leader's only neighbor, and lags by up to {@code maxLagMillis}. */
     @ParameterizedTest
-    @CsvSource({"100, 0, 6", "60, 150, 5"})
+    @CsvSource({"100, 0, 20", "60, 150, 5"})
     void hotShardAmongManyHasMoreThanAnEqualShare(int roundTripMillis, int maxLagMillis, int queriesPerMilli) {
         startRegions(roundTripMillis, 120);
         crashNodes(List.of(3, 5));
