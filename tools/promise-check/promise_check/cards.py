@@ -77,5 +77,5 @@ class FeedReader(Actor):
 class Auditor(Actor):
     def run_step(self) -> None:
         if self.shared.cluster.has_current_ledger.wait(0.1):
-            self.send_call("audit", "GET /v1/ledger/audit", {})
+            self.client.send_call("audit", self.random.choice(self.shared.cluster.nodes), "GET /v1/ledger/audit", {})
             time.sleep(0.3)
