@@ -53,7 +53,7 @@ final class UnlinkChecker {
     private final Map<Integer, Long> horizonMillisByShard = new HashMap<>();
 
     /** The shard of each table of terms that a replica had at a reply after the {@link CommittedLog} ended. */
-    private final Map<CommittedTerms, Integer> shardsByTerms = new IdentityHashMap<>();
+    private final IdentityHashMap<CommittedTerms, Integer> shardsByTerms = new IdentityHashMap<>();
 
     private record History(int shard, long generation) {}
 
