@@ -101,6 +101,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Idempotency keys
 
+- [A deposed leader refused a settled key for lack of a time](deposed-leader-refuses-settled-key.md)
 - [A leader that lacked keys reported an open hold's key as expired](incomplete-index-expires-hold-key.md)
 - [Partly open: an abandoned key paid again](abandoned-key-pays-again.md)
 - [An abandoned UUIDv7 from a clock over 60 s ahead paid again](abandoned-uuid7-of-fast-clock-pays-again.md)
@@ -242,6 +243,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Restarts, catch-up and slow links
 
+- [A comparison of results waited 2 s for a donor that had failed](comparison-waits-for-failed-donor.md)
 - [A stale round trip lengthened the timeouts for a node that had failed](stale-round-trip-delays-snapshot.md)
 - [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)
@@ -329,5 +331,6 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 ## Tests
 
 - [Bench reported credits as lost while they were in transit](bench-reads-growing-logs.md)
+- [The check of deletions took an uncommitted entry for a copy](uncommitted-entry-counted-as-copy.md)
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)
 - [Partly open: an upgraded replica discarded the last copy of a key, and a learner stayed empty](two-failing-seeds.md)
