@@ -167,7 +167,7 @@ final class NodeLink {
                 silence.addRoundTrip(nowMillis - attempt.sentMillis);
             }
         } else if (message instanceof Message.Window window) {
-            getWindow(window.callClass()).grantedBytes = window.bytes();
+            getWindow(window.callClass()).setGrantedBytes(window.bytes());
         } else if (message instanceof Message.Ping) {
             silence.onPingEchoed(nowMillis);
             attempts.onPingEchoed();

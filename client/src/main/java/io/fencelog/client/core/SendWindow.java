@@ -12,7 +12,10 @@ final class SendWindow {
 
     private static final int BATCHES_PER_WINDOW = 8;
 
-    int grantedBytes = CallClass.INITIAL_WINDOW_BYTES;
+    /** The tasks that wait in no {@link SendQueue}, because they have attempts in flight. Each removes itself when it runs. */
+    final TaskList<Task> blockedTasks = new TaskList<>();
+
+    private int grantedBytes = CallClass.INITIAL_WINDOW_BYTES;
     private long usedBytes;
 
     /** Has only the shards that use some. */
@@ -23,6 +26,13 @@ final class SendWindow {
 
     SendWindow(long slowStartBytes) {
         this.slowStartBytes = slowStartBytes;
+    }
+
+    void setGrantedBytes(int byteCount) {
+        if (byteCount > grantedBytes) {
+            blockedTasks.forEach(Task::schedule);
+        }
+        grantedBytes = byteCount;
     }
 
     void addUsedBytes(int shard, long byteCount) {

@@ -52,6 +52,9 @@ final class SessionWriter extends RoutedTask {
     /** Whether an attempt has got a {@link Replies#isSelectiveRefusal selective refusal} since the last successful reply. */
     private boolean isRefused;
 
+    /** Set while only a full window holds back the next batch. */
+    private TaskList<Task>.@Nullable Entry windowEntry;
+
     SessionWriter(ClientContext context, ClientEpoch epoch, int shard, long firstSequence) {
         super(context, shard);
         this.epoch = epoch;
@@ -77,6 +80,10 @@ final class SessionWriter extends RoutedTask {
 
     @Override
     void advance(long nowMillis) {
+        if (windowEntry != null) {
+            windowEntry.remove();
+            windowEntry = null;
+        }
         Reply.Failure stopFailure = context.router().getStopFailure();
         while (stopFailure != null && !window.isEmpty()) {
             outcomes.reportFailure(window.getFirstSequence(), 1, stopFailure, false);
@@ -219,16 +226,19 @@ final class SessionWriter extends RoutedTask {
                 && nowMillis < getDeadlineMillis(record);
     }
 
-    /** Returns the link for the next batch, or null to wait. With batches in flight, the session waits for their replies. */
+    /** Returns the link for the next batch, or null to wait. With batches in flight, the session waits for their replies or a larger window. */
     private @Nullable NodeLink selectLink(SendQueue queue, long nowMillis) {
         Batch last = inFlight.peekLast();
         if (last != null) {
             boolean canSend = (last.isResolve() || queue.isEmpty())
                     && !queue.isAwaitingProbe(nowMillis)
-                    && queue.fitsWindow(last.link)
                     // A session that goes through a follower drains its batches, and then returns to the leader.
                     && context.router().canContinueOn(route, last.link)
                     && awaitBackoff(nowMillis);
+            if (canSend && !queue.fitsWindow(last.link)) {
+                windowEntry = last.link.getWindow(queue.callClass).blockedTasks.add(this, false);
+                return null;
+            }
             return canSend ? last.link : null;
         }
         NodeLink link = acquireLink(queue, nowMillis);

@@ -1,5 +1,6 @@
 package io.fencelog.client.core;
 
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A circular linked list, which a task leaves in constant time. */
@@ -9,6 +10,13 @@ final class TaskList<T extends Task> {
     @Nullable
     T peekFirst() {
         return sentinel.next.task;
+    }
+
+    /** {@code action} must not change this list. */
+    void forEach(Consumer<T> action) {
+        for (Entry entry = sentinel.next; entry.task != null; entry = entry.next) {
+            action.accept(entry.task);
+        }
     }
 
     Entry add(T task, boolean atFront) {

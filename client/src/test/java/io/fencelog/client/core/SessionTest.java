@@ -301,6 +301,19 @@ class SessionTest {
     }
 
     @Test
+    void continuesWithoutAReplyWhenTheWindowGrows() {
+        cluster.grantWindow(1, CallClass.APPEND, CallClass.SLOT_BYTES);
+        appendRecords(1000);
+        cluster.takeCalls();
+        assertThat(cluster.core.getSentRecordCount()).isLessThan(1000);
+
+        cluster.grantWindow(1, CallClass.APPEND, CallClass.INITIAL_WINDOW_BYTES);
+
+        cluster.takeCalls();
+        assertThat(cluster.core.getSentRecordCount()).isEqualTo(1000);
+    }
+
+    @Test
     void cutsBatchesToTheGrantedWindow() {
         cluster.grantWindow(1, CallClass.APPEND, CallClass.SLOT_BYTES);
         for (int index = 0; index < 6; index++) {
