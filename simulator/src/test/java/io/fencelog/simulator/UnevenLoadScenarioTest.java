@@ -106,6 +106,23 @@ class UnevenLoadScenarioTest extends LoadScenario {
         checkNoLeaderMoves(15_000);
     }
 
+    /** No node has ever led this shard's rate without counting as backlogged. */
+    @Test
+    void onlyBusyShardLeavesAMildlyDelayedNodeThatHasBecomeSlow() {
+        startLoad(Routing.LEADER, 0);
+        network.delayPackets(
+                packet -> packet.isBetweenNodes() && packet.trafficClass() == TrafficClass.REPLICATION ? 15 : 0);
+        int shard = getLedShards(1).get(0);
+        load.setRate(shard, 150);
+        checkNoLeaderMoves(3000);
+
+        cluster.getNode(1).slowdownFactor = 8;
+        events.runFor(4000);
+
+        assertThat(getLedShards(1)).doesNotContain(shard);
+        checkNoLeaderMoves(10_000);
+    }
+
     @Test
     void shardThatNoNodeCanLeadStaysAlone() {
         startLoad(Routing.LEADER, 30);

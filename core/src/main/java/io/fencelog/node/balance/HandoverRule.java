@@ -20,6 +20,9 @@ final class HandoverRule {
     /** Halves {@link #provenRate} in about a minute. */
     private static final double PROVEN_RATE_DECAY_PER_PERIOD = 0.999;
 
+    /** A backlogged node answers in bursts, so only this share of its rate is proven. On scarce processors, no other report exists. */
+    private static final double BACKLOGGED_RATE_SHARE = 0.8;
+
     /** A transfer stops its shard for about five round trips, so the further the peers are, the longer a mild delay must last. */
     private static final double SMOOTHING_PERIODS_PER_ROUND_TRIP_MILLI = 2;
 
@@ -41,7 +44,7 @@ final class HandoverRule {
     private SortedMap<Integer, LoadReport> peerReports = new TreeMap<>();
     private double smoothedDelayMillis;
 
-    /** The highest recent rate that this node or a peer has led without a backlog. */
+    /** The highest recent rate that this node or a peer has led. */
     private double provenRate;
 
     private record Backlog(double delayMillis, long timeMillis) {}
@@ -141,9 +144,8 @@ final class HandoverRule {
     }
 
     private void raiseProvenRate(LoadReport report) {
-        if (!AppendDelay.of(report).isBacklogged()) {
-            provenRate = Math.max(provenRate, (double) report.getTotalRate());
-        }
+        double share = AppendDelay.of(report).isBacklogged() ? BACKLOGGED_RATE_SHARE : 1;
+        provenRate = Math.max(provenRate, share * report.getTotalRate());
     }
 
     /** On scarce processors every peer has some backlog. One far below this node's shows no common cause. */
