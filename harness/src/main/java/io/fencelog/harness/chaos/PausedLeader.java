@@ -8,11 +8,13 @@ import io.fencelog.harness.proxy.Link;
 import io.fencelog.harness.proxy.LinkRule;
 import io.fencelog.harness.proxy.ProxyClient;
 import io.fencelog.protocol.TrafficClass;
+import io.fencelog.replica.ReplicaStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Pauses a leader with a long uncommitted tail, whose first half its followers have and whose second half they lack.
@@ -56,12 +58,14 @@ final class PausedLeader implements Scenario {
         List<Integer> followerIds = context.getFollowers(leaderId);
         List<ProxyClient.RuleHandle> rules = delayAcknowledgements(context, leaderId);
 
+        int followerId = followerIds.get(0);
+        long replicatedCount = countRecords(context.view.fetchReplica(followerId)) + requiredCount / 2;
         CompletableFuture<BurstResult> replicatedBurst = sendParts(context, client, partSize);
-        awaitTail(context, followerIds.get(0), requiredCount / 2);
+        awaitTail(context, followerId, replica -> countRecords(replica) >= replicatedCount);
         rules.add(context.proxy.addRule(LinkRule.createIsolation(Link.createOneWay(List.of(leaderId), followerIds))
                 .withTrafficClass(TrafficClass.REPLICATION)));
         CompletableFuture<BurstResult> unreplicatedBurst = sendParts(context, client, partSize);
-        long uncommittedCount = awaitTail(context, leaderId, requiredCount);
+        long uncommittedCount = awaitTail(context, leaderId, replica -> replica.uncommittedRecords() >= requiredCount);
         // Without further acknowledgements, the observed tail cannot commit before the pause.
         rules.add(context.proxy.addRule(
                 LinkRule.of(LinkRule.Action.HOLD, Link.createOneWay(followerIds, List.of(leaderId)))
@@ -101,14 +105,19 @@ final class PausedLeader implements Scenario {
         return context.run.sendBurst(SHARD, partSize, ScenarioContext.RECORD_BYTES);
     }
 
-    /** Returns a node's uncommitted records once they reach {@code expectedCount}, or once they have had time to commit. */
-    private static long awaitTail(ScenarioContext context, int nodeId, int expectedCount) {
+    /** Includes the committed records, because followers that seem distant commit before their leader learns of it. */
+    private static long countRecords(ReplicaStatus follower) {
+        return follower.endOffset() + follower.uncommittedRecords();
+    }
+
+    /** Returns a node's uncommitted records once its replica meets {@code condition}, or once they have had time to commit. */
+    private static long awaitTail(ScenarioContext context, int nodeId, Predicate<ReplicaStatus> condition) {
         double endSecond = context.run.getSecond() + DELAY_STEP_COUNT * DELAY_STEP_MILLIS / 1e3;
         return context.view
                 .awaitReplica(
                         nodeId,
                         "an uncommitted tail",
-                        replica -> replica.uncommittedRecords() >= expectedCount || context.run.getSecond() > endSecond)
+                        replica -> condition.test(replica) || context.run.getSecond() > endSecond)
                 .uncommittedRecords();
     }
 }
