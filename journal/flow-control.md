@@ -82,6 +82,15 @@ with a load average of 86. A tail cannot exceed the budget, and the budget grows
 | An injected fault that hides the delay from one node, until its pause | Built in `c1cf4d26`, and removed again. The first attempt reached 50,086 at a load average of 68 |
 | Tolerate a delay of an eighth of the calls' duration | Chosen, for `lock-stall` too. Without the injected fault, two first attempts reached 63,701 and 63,904 at load averages of 55 and 67. **That is not enough on 8 cores**, where three attempts reached 17,928 to 31,750. The injected fault was not tried there |
 
+62b2266b missed the size in all five attempts on 8 processors of a busy machine, with at most 22,626 records. **Wrong guess: the budget again.** No call queued in the leader, whose budget was twice what it used.
+
+| Finding | Change | First attempt after it, with 500,000 accounts |
+| --- | --- | --- |
+| A session with batches in flight waited for their replies, although its window had grown | A larger window resumes it | 22,296: no gain here |
+| The followers seemed distant, so they committed without their leader. The scenario waited for 1.8 s for a follower's *uncommitted* tail, and by then the leader's had committed | It waits for the follower's stored records. The required tail of the leader is the same | 62,513, after 0.5 s |
+
+A repeated attempt is weaker than the first, because the clients have reconnected to the paused node and start with small windows. The balancer also tries to hand the delayed shard over every 2 s, which holds its proposals for 0.5 s and cannot succeed.
+
 ## Slow links and a slow disk
 
 In `chaos lock-stall` on 8 cores, transfers waited 7.5 to 9.5 s, against 1.5 s in 0.4.0. There were two causes.

@@ -28,6 +28,10 @@ In a traced run, the first handover came 11 s after the first stop, and ended th
 That rule now holds only if the peer's delay was over a third of the sender's. A simulated slow node beside such peers hands a shard over within 2.5 s on four of four seeds, against two before.
 The scenario then passed in two of two runs on 8 processors, with a p99 of 336 and 455 ms and no refusal in the measured time. The old rule had passed the traced run on the same processors too, with 84,000 refusals in its warm-up against 35,000 and 25,000 now.
 
+The scenario failed again on 62b2266b, on 8 processors of a busy machine: 3.9% of the busiest shard's transfers were refused. The slow node handed its seven other shards over after 2 s, but kept that one for 17 s, at half of its rate.
+A shard with most of its node's load moves only if some node has led a quarter more *without a backlog*, and there every node's appends take over 50 ms. In a traced run, the proven rate was 4.4 MB/s while that node led 10 to 15.
+Four fifths of a backlogged node's rate now count too, so such a shard leaves once its rate has fallen by over a third. A shard that no node can lead keeps its rate, and stays.
+
 On c0cd6fc8, the trial script passed three times in each mode, on 18 processors. The median second's p99 was 71, 52 and 66 ms at 90,000 transfers/s, and 73, 93 and 78 with distant nodes, where no leader had moved at the end.
 In the local mode, p99 peaked at 183, 792 and 873 ms, and was 60, 73 and 84 in the fourth second, against 37 to 88 in the four seconds before the fault. Later seconds still reached 329, 652 and 381, so twice the control's p99 is not held throughout.
 

@@ -106,21 +106,19 @@ class UnevenLoadScenarioTest extends LoadScenario {
         checkNoLeaderMoves(15_000);
     }
 
-    /** No node has ever led this shard's rate without counting as backlogged. */
+    /** No node has led this shard without a backlog. */
     @Test
-    void onlyBusyShardLeavesAMildlyDelayedNodeThatHasBecomeSlow() {
+    void overloadedShardLeavesANodeThatHasBecomeSlow() {
         startLoad(Routing.LEADER, 0);
-        network.delayPackets(
-                packet -> packet.isBetweenNodes() && packet.trafficClass() == TrafficClass.REPLICATION ? 15 : 0);
         int shard = getLedShards(1).get(0);
-        load.setRate(shard, 150);
-        checkNoLeaderMoves(3000);
+        load.setRate(shard, 700);
+        checkNoLeaderMoves(2000);
 
-        cluster.getNode(1).slowdownFactor = 8;
-        events.runFor(4000);
+        cluster.getNode(1).slowdownFactor = 2;
+        events.runFor(3000);
 
         assertThat(getLedShards(1)).doesNotContain(shard);
-        checkNoLeaderMoves(10_000);
+        checkNoLeaderMoves(3000);
     }
 
     @Test
