@@ -37,6 +37,11 @@ public record ClientOptions(
         return Math.max(ClientCore.TICK_MILLIS, getOverloadWaitMillis() / 8);
     }
 
+    /** Returns the age from which an append no longer counts toward its shard's limit. Sampling can add two periods to it. */
+    long getBacklogExpiryMillis() {
+        return Math.max(getOverloadWaitMillis(), getResolveAfterMillis() - 2 * getBacklogPeriodMillis());
+    }
+
     /** Returns how long a shard may commit nothing before its backlog is an overload. By default, that is the longest promised stall. */
     long getMaxOutageMillis() {
         return Math.max(getOverloadWaitMillis(), deadlineMillis / 2);

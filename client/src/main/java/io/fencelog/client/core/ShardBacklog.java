@@ -1,6 +1,9 @@
 package io.fencelog.client.core;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One transport's appends to one shard that have no outcome yet, and their limit while that shard is overloaded. The public methods
@@ -28,9 +31,19 @@ public final class ShardBacklog {
     private static final int WARM_UP_FACTOR = 2;
 
     private final ClientOptions options;
-    private final AtomicInteger pendingCount = new AtomicInteger();
+    private final AtomicLong addedCount = new AtomicLong();
+    private final AtomicLong removedCount = new AtomicLong();
     private final AtomicInteger periodRefusedCount = new AtomicInteger();
     private volatile int maxPendingCount = NO_LIMIT;
+
+    /** The values of {@link #addedCount} that exceed both {@link #removedCount} and {@link #expiredCount}, oldest first. */
+    private final Queue<AddedCountSample> addedCountSamples = new ArrayDeque<>(1);
+
+    /**
+     * The first this many appends are too old to be sent, and only await their verdicts. If they counted toward the limit, a shard
+     * would get no append after a long outage until it had resolved nearly all of them. See journal/restart-regression.md.
+     */
+    private volatile long expiredCount;
 
     /** The records in live attempts. The node's window bounds them, so the limit covers only the others. */
     private int inFlightCount;
@@ -59,13 +72,15 @@ public final class ShardBacklog {
     /** One deadline after the last overload. An earlier outage belongs to the same fault, and gets no grace period. */
     private long faultEndMillis = Long.MIN_VALUE;
 
+    private record AddedCountSample(long timeMillis, long addedCount) {}
+
     ShardBacklog(ClientOptions options) {
         this.options = options;
     }
 
     /** Returns whether a new append must be refused. */
     public boolean isFull() {
-        return pendingCount.get() >= maxPendingCount;
+        return isOverloaded() && addedCount.get() - Math.max(removedCount.get(), expiredCount) >= maxPendingCount;
     }
 
     public boolean isOverloaded() {
@@ -73,16 +88,17 @@ public final class ShardBacklog {
     }
 
     public int getPendingCount() {
-        return pendingCount.get();
+        long earlierRemovedCount = removedCount.get();
+        return (int) (addedCount.get() - earlierRemovedCount);
     }
 
     public void addAppend() {
-        pendingCount.incrementAndGet();
+        addedCount.incrementAndGet();
     }
 
     /** Follows each {@link #addAppend} once, at the append's first outcome. */
     public void removeAppend() {
-        pendingCount.decrementAndGet();
+        removedCount.incrementAndGet();
     }
 
     /** Counts an append that was refused before it had a request ID. */
@@ -116,7 +132,8 @@ public final class ShardBacklog {
     /** Updates the rates with a period of {@code durationMillis}, and returns the number of appends that it refused. */
     int finishPeriod(long nowMillis, long durationMillis) {
         int refusedCount = periodRefusedCount.getAndSet(0);
-        int endCount = pendingCount.get();
+        int endCount = getPendingCount();
+        updateExpiredCount(nowMillis);
         boolean wasBacklogged = isSaturated || isOverloaded();
         double weight = wasBacklogged ? PERIOD_WEIGHT : 1;
         double offeredCount = Math.max(0, endCount - periodStartCount + periodAnsweredCount) + (double) refusedCount;
@@ -165,6 +182,19 @@ public final class ShardBacklog {
                 inFlightCount + answeredPerMilli * options.getBacklogPeriodMillis(),
                 answeredPerMilli * options.getOverloadWaitMillis());
         maxPendingCount = Math.max(MIN_LIMIT, (int) Math.ceil(limit));
+    }
+
+    private void updateExpiredCount(long nowMillis) {
+        long settledCount = removedCount.get();
+        long maxTimeMillis = nowMillis - options.getBacklogExpiryMillis();
+        while (!addedCountSamples.isEmpty()
+                && (addedCountSamples.element().timeMillis() <= maxTimeMillis
+                        || addedCountSamples.element().addedCount() <= settledCount)) {
+            expiredCount = addedCountSamples.remove().addedCount();
+        }
+        if (addedCount.get() > Math.max(settledCount, expiredCount)) {
+            addedCountSamples.add(new AddedCountSample(nowMillis, addedCount.get()));
+        }
     }
 
     /**

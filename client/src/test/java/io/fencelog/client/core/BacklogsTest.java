@@ -13,6 +13,7 @@ class BacklogsTest {
     private final int[] refusedCounts = new int[2];
     private final int[] maxPendingCounts = new int[2];
     private long nowMillis;
+    private int capacity = CAPACITY;
 
     @Test
     void slightOverloadBesideAHeavyOneIsRefusedBeforeItsAppendsAreLate() {
@@ -41,6 +42,21 @@ class BacklogsTest {
         assertThat(backlogs.listOverloadedShards()).containsExactly(0, 1);
     }
 
+    @Test
+    void stalledShardAdmitsAFewAppendsWhenItsBacklogIsTooOldToBeSent() {
+        runLoad(10, 2 * CAPACITY);
+        capacity = 0;
+        runLoad(9, 2 * CAPACITY);
+        int stalledCount = backlogs.getBacklog(0).getPendingCount();
+        assertThat(stalledCount).isGreaterThan(1000);
+
+        runLoad(1, 2 * CAPACITY);
+        assertThat(backlogs.getBacklog(0).getPendingCount()).isEqualTo(stalledCount + 64);
+
+        runLoad(8, 2 * CAPACITY);
+        assertThat(backlogs.getBacklog(0).getPendingCount()).isEqualTo(stalledCount + 64);
+    }
+
     private void runLoad(int durationSeconds, int... rates) {
         for (int tick = 0; tick < durationSeconds * TICKS_PER_SECOND; tick++) {
             for (int shard = 0; shard < rates.length; shard++) {
@@ -62,7 +78,7 @@ class BacklogsTest {
             }
         }
         maxPendingCounts[shard] = Math.max(maxPendingCounts[shard], backlog.getPendingCount());
-        for (int index = Math.min(CAPACITY, backlog.getPendingCount()); index > 0; index--) {
+        for (int index = Math.min(capacity, backlog.getPendingCount()); index > 0; index--) {
             backlog.removeAppend();
             backlog.addAnsweredRecords(1);
         }
