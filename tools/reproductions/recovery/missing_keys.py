@@ -3,7 +3,7 @@ import os
 import signal
 import time
 
-from script_support import require, wait_until
+from script_support import SetupError, require, wait_until
 
 
 def save_key_runs(cluster):
@@ -26,7 +26,14 @@ def wait_until_compacted(cluster):
     """Requires one node and a trim of all records. A segment stays if it has taken an entry after the snapshot."""
     def has_segments():
         return any(path.name.startswith(("segment_0_", "open_0_")) for path in cluster.get_data_directory(1).iterdir())
-    require(wait_until(lambda: save_key_runs(cluster) or not has_segments(), 60), "a segment remains after 60 s")
+    for _ in range(12):
+        save_key_runs(cluster)
+        if not has_segments():
+            return
+        # A backup takes another snapshot only after another trim. This record has no idempotency key.
+        cluster.run_command("append", "--client-id", "filler", "filler", "00")
+        cluster.trim_shard(0)
+    raise SetupError("a segment remains after 12 trims")
 
 
 def damage_key_runs(cluster, intact_runs=frozenset()):
