@@ -131,7 +131,7 @@ final class ArchiveReader {
         long endOffset = read.fromOffset();
         for (AppliedEntry entry : entries) {
             page.add(entry);
-            pageBytes += EntryCompression.getOriginalLength(entry.entry()) + entry.results().length;
+            pageBytes += countBytes(entry);
             endOffset = entry.getEndOffset();
             if (pageBytes >= Math.min(read.maxBytes(), MAX_PAGE_BYTES)
                     || endOffset - read.fromOffset() >= read.maxRecords()) {
@@ -139,6 +139,10 @@ final class ArchiveReader {
             }
         }
         return new Archive.Page(generation, page, endOffset);
+    }
+
+    static int countBytes(AppliedEntry entry) {
+        return EntryCompression.getOriginalLength(entry.entry()) + entry.results().length;
     }
 
     private ArchiveListing getListing(ObjectStore store, Archive.Query query, long maxGeneration) throws IOException {

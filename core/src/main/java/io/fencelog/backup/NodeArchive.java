@@ -34,6 +34,7 @@ public final class NodeArchive implements Archive {
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeArchive.class);
 
     private final ArchiveReader reader;
+    private final ArchivePacer pacer;
     private final Executor workers;
     private final LongFunction<Executor> loopExecutors;
 
@@ -82,19 +83,28 @@ public final class NodeArchive implements Archive {
 
     /**
      * @param stores the cluster's own archive, and then those of the clusters from which it was restored
+     * @param bytesPerSecond the rate that the readers share
      * @param workers has {@link #THREAD_COUNT} threads, which may block
      * @param loopExecutors returns the event loop with a delay in milliseconds; any thread may use it
      */
     public NodeArchive(
-            List<ObjectStore> stores, long cacheBytes, Executor workers, LongFunction<Executor> loopExecutors) {
+            List<ObjectStore> stores,
+            long cacheBytes,
+            long bytesPerSecond,
+            Executor workers,
+            LongFunction<Executor> loopExecutors) {
         reader = new ArchiveReader(stores, cacheBytes);
+        pacer = new ArchivePacer(bytesPerSecond, loopExecutors);
         this.workers = workers;
         this.loopExecutors = loopExecutors;
     }
 
     @Override
     public void readPage(Query query, Consumer<Page> callback, Consumer<Reply.Failure> failureCallback) {
-        PendingRead read = new PendingRead(query, callback, failureCallback);
+        PendingRead read = new PendingRead(
+                query,
+                page -> pacer.deliverPage(query.shard(), query.info().endOffset(), page, callback),
+                failureCallback);
         Queue<PendingRead> waiting = waitingReadsByShard.get(query.shard());
         if (waiting == null) {
             waitingReadsByShard.put(query.shard(), new ArrayDeque<>());

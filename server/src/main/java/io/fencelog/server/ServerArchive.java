@@ -3,6 +3,7 @@ package io.fencelog.server;
 import io.fencelog.backup.NodeArchive;
 import io.fencelog.server.config.ArchiveConfig;
 import io.fencelog.server.config.ClusterConfig;
+import io.fencelog.server.config.Limit;
 import io.fencelog.server.net.NodeLoop;
 import io.fencelog.storage.objects.ObjectStore;
 import java.io.IOException;
@@ -44,6 +45,7 @@ record ServerArchive(NodeArchive archive, List<ObjectStore> stores, ExecutorServ
         NodeArchive archive = new NodeArchive(
                 stores,
                 options.heapBytes() / HEAP_BYTES_PER_CACHE_BYTE,
+                config.getLimit(Limit.MAX_ARCHIVE_READ_BYTES_PER_SECOND),
                 workers,
                 millis -> millis == 0
                         ? guardedLoop

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** One boot of a node: the production {@link Node} and {@link DiskStorage}, on simulated threads and sockets. */
 final class NodeProcess {
     private static final int ARCHIVE_CACHE_BYTES = 16 << 10;
+    private static final int ARCHIVE_BYTES_PER_SECOND = 128 << 10;
     private static final int ARCHIVE_DELAY_MILLIS = 10;
     private static final int LOOP_DELAY_MICROS = 30;
     private static final int DECODED_CALLS_PER_STEP = 4;
@@ -116,6 +117,7 @@ final class NodeProcess {
         return new NodeArchive(
                 cluster.archiveStores,
                 ARCHIVE_CACHE_BYTES,
+                ARCHIVE_BYTES_PER_SECOND,
                 task -> context.events().scheduleMillis(context.drawDelay(ARCHIVE_DELAY_MILLIS), task),
                 millis -> task -> context.events().scheduleMillis(millis, () -> eventLoop.execute(task)));
     }

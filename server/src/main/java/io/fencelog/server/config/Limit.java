@@ -16,6 +16,8 @@ public enum Limit implements NumericKey {
     MAX_READS_IN_FLIGHT("maxReadsInFlight", 8192, 1, 1 << 24),
     /** The size at which the reply to a log read is cut. */
     MAX_READ_BYTES("maxReadBytes", 4 << 20, 1024, 32 << 20),
+    /** The rate at which all readers together get trimmed records. See journal/archived-reads.md. */
+    MAX_ARCHIVE_READ_BYTES_PER_SECOND("maxArchiveReadBytesPerSecond", 8 << 20, 128 << 10, Integer.MAX_VALUE),
     /** Unsent replies of one connection. */
     MAX_CONNECTION_BUFFER_BYTES("maxConnectionBufferBytes", 16 << 20, 128 << 10, 1 << 30),
     /** Unsent replies and incomplete frames of all client connections together. */
