@@ -29,6 +29,9 @@ record S3Location(String bucket, String keyPrefix) {
         if (("/" + prefix + "/").matches(".*/\\.\\.?/.*")) {
             throw new IllegalArgumentException("location=" + text + " has . or .. in its PREFIX");
         }
+        if (!prefix.equals(prefix.stripTrailing())) {
+            throw new IllegalArgumentException("location=\"" + text + "\" has a space at the end of its PREFIX");
+        }
         return new S3Location(matcher.group(1), prefix.isEmpty() ? "" : prefix + "/");
     }
 

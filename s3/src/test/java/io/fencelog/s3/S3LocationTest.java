@@ -30,10 +30,12 @@ class S3LocationTest {
                 "gs://bucket/a",
                 "s3://user:secret@bucket/a",
                 "s3://bucket/a/../b",
-                "s3://bucket/a\r"
+                "s3://bucket/a\r",
+                "s3://bucket/a ",
+                "arn:aws:s3:::bucket/a"
             })
     void refusesOtherText(String text) {
-        assertThatIllegalArgumentException().isThrownBy(() -> S3Location.parse(text));
+        assertThatIllegalArgumentException().isThrownBy(() -> StoreLocations.openStore(text, false));
     }
 
     @Test

@@ -18,8 +18,8 @@ public interface StoreOpener {
     /** Throws {@link IllegalArgumentException} if {@code location} is malformed. Sends no request. */
     ObjectStore openStore(String location, boolean usesS3PathStyle) throws IOException;
 
-    /** Includes mistyped URLs, which must not become a local directory that is lost with its machine. */
+    /** Includes mistyped URLs and a bucket's ARN, which must not become a local directory that is lost with its machine. */
     static boolean isUrl(String location) {
-        return Pattern.matches("(?s)\\s*(?:[A-Za-z][A-Za-z0-9+.-]*://|[sS]3:).*", location);
+        return Pattern.matches("(?s)\\s*(?:[A-Za-z][A-Za-z0-9+.-]*://|[sS]3:|arn:aws).*", location);
     }
 }
