@@ -4,6 +4,7 @@ import io.fencelog.api.RequestId;
 import io.fencelog.api.Version;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.server.status.StatusClient;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
@@ -110,6 +111,10 @@ public final class Main {
     /** The message of a file system exception is only the path. */
     private static String describeFailure(Throwable cause) {
         String message = cause.getMessage();
+        if (cause instanceof UncheckedIOException wrapper
+                && wrapper.getCause().toString().equals(message)) {
+            return describeFailure(wrapper.getCause());
+        }
         if (cause instanceof NoSuchFileException) {
             return "no such file: " + message;
         }
