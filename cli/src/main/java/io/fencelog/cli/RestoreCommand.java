@@ -2,9 +2,12 @@ package io.fencelog.cli;
 
 import io.fencelog.backup.Backup;
 import io.fencelog.server.ClusterRestorer;
+import io.fencelog.server.config.ArchiveConfig;
 import io.fencelog.server.config.ClusterConfig;
 import io.fencelog.storage.objects.ObjectStore;
+import io.fencelog.storage.objects.StoreOpener;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -40,9 +43,21 @@ final class RestoreCommand extends FoundingCommand {
                 return BackupSummary.of(backup);
             });
         }
+        ArchiveConfig archive = config.archive();
+        if (archive != null && normalizeLocation(archive.location()).equals(normalizeLocation(backupDirectory))) {
+            Output.printProgress(
+                    "warning: archive=" + archive.location()
+                            + " belongs to the original cluster, so the restored one will trim no record; list it under sourceArchives, and set archive to a new location");
+        }
         output.printResult(
                 Map.of("nodes", nodeIds, "restored", summary),
                 "Restored " + summary + ", on nodes " + nodeIds + ". Start each with `fencelog server`.\n"
                         + KeysCommand.CLOSED_NOTICE);
+    }
+
+    private static String normalizeLocation(String location) {
+        return StoreOpener.isUrl(location)
+                ? location.replaceFirst("/+$", "")
+                : Path.of(location).toAbsolutePath().normalize().toString();
     }
 }

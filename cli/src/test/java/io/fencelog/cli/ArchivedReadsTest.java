@@ -30,7 +30,7 @@ class ArchivedReadsTest {
     Path directory;
 
     @Test
-    void trimsOnlyArchivedRecordsAndStillServesThem() throws Exception {
+    void trimsOnlyArchivedRecordsAndStillServesThem(@TempDir Path restoredDirectory) throws Exception {
         ArchiveConfig archive = new ArchiveConfig(directory.toString(), List.of(), false);
         try (EmbeddedCluster cluster = EmbeddedCluster.builder()
                 .nodes(3)
@@ -61,6 +61,12 @@ class ArchivedReadsTest {
                                 .body())
                         .contains("first");
             }
+
+            Path config = Files.writeString(
+                    restoredDirectory.resolve("cluster.yaml"),
+                    CONFIG_START.replace("log,", "ledger,") + "archive: '" + directory + "/'}");
+            assertThat(runCommand(0, "restore --node 1 --from " + directory + " --config " + config))
+                    .contains("belongs to the original cluster");
         }
     }
 
