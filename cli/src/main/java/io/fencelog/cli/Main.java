@@ -112,6 +112,7 @@ public final class Main {
     private static String describeFailure(Throwable cause) {
         String message = cause.getMessage();
         if (cause instanceof UncheckedIOException wrapper
+                && wrapper.getCause() != null
                 && wrapper.getCause().toString().equals(message)) {
             return describeFailure(wrapper.getCause());
         }
