@@ -10,7 +10,6 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -28,6 +27,7 @@ import picocli.CommandLine.Parameters;
         footer = "Example: fencelog ledger replay lost.jsonl")
 final class LedgerReplayCommand implements Callable<Integer> {
     private static final int MAX_PRINTED_PROBLEMS = 20;
+    private static final String BYTE_ORDER_MARK = "\uFEFF";
 
     @Parameters(
             paramLabel = "FILE",
@@ -64,9 +64,10 @@ final class LedgerReplayCommand implements Callable<Integer> {
         boolean isEmpty = true;
         try (BufferedReader reader = Files.newBufferedReader(file)) {
             for (String text = reader.readLine(); text != null; text = reader.readLine(), number++) {
-                if (!text.isBlank()) {
+                String line = (text.startsWith(BYTE_ORDER_MARK) ? text.substring(1) : text).strip();
+                if (!line.isEmpty()) {
                     isEmpty = false;
-                    replayer.addLine(number, PaymentLines.parseLine(text.getBytes(StandardCharsets.UTF_8)));
+                    replayer.addLine(number, PaymentLines.parseLine(line));
                 }
             }
         } catch (CharacterCodingException e) {

@@ -92,6 +92,8 @@ class LedgerReplayTest {
         {"operation": "resolve", "idempotencyKey": "a", "account": 400, "amount": 1}            | unknown field
         [1]                                                                                     | a JSON object
         deposit,400,1                                                                           | not valid JSON
+        {"operation": "resolve", "idempotencyKey": "a", "account": 400},                        | on each line
+        {"operation": "resolve", "idempotencyKey": "a", "account": 400, "currency": "eur"}      | currency="eur"
         """)
     void sendsNothingIfALineIsMalformed(String line, String expectedCause) throws IOException {
         assertThat(replayLines(2, "1m", List.of(formatDeposit("valid", 400, 1), "", line)))
@@ -109,6 +111,24 @@ class LedgerReplayTest {
         replayLines(0, "1m", List.of("\uFEFF" + formatDeposit("a", 500, 1) + "\r", " \r", formatDeposit("b", 500, 2)));
 
         assertThat(readBalance(500)).isEqualTo(3);
+    }
+
+    @Test
+    void skipsAFirstLineWithOnlyAByteOrderMark() throws IOException {
+        replayLines(0, "1m", List.of("\uFEFF\r", formatDeposit("a", 600, 1)));
+
+        assertThat(readBalance(600)).isEqualTo(1);
+    }
+
+    @Test
+    void acceptsTheOptionalFieldsOfTheHttpCalls() throws IOException {
+        List<String> lines = List.of(
+                formatDeposit("seed", 700, 5),
+                formatTransfer("paid", 700, 701, 2).replace("}", ", \"waitForCredit\": true}"),
+                formatResolve("cancelled", 700).replace("}", ", \"currency\": \"EUR\"}"));
+
+        assertThat(replayLines(0, "1m", lines)).contains("Replayed 3 of 3 lines");
+        assertThat(readBalance(700)).isEqualTo(3);
     }
 
     private String replayLines(int expectedExitCode, String timeout, List<String> lines) throws IOException {

@@ -1,5 +1,6 @@
 package io.fencelog.server.http;
 
+import io.fencelog.ledger.Currencies;
 import io.fencelog.ledger.LedgerOperation;
 import io.fencelog.ledger.Leg;
 import java.util.ArrayList;
@@ -56,6 +57,11 @@ final class LedgerBodies {
 
     static @Nullable String findCurrency(JsonBody body) {
         return body.hasField("currency") ? body.getText("currency") : null;
+    }
+
+    /** A key belongs to its account in all currencies, so a currency must not hide the verdict of a posting in another. */
+    static void checkCurrencyOfKey(JsonBody fields) {
+        Currencies.checkName(findCurrency(fields));
     }
 
     private static List<Leg> parseLegs(JsonBody body) {

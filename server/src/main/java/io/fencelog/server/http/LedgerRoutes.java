@@ -181,7 +181,7 @@ final class LedgerRoutes {
     private static CompletableFuture<Response> resolveRequest(Exchange exchange) {
         requireLedger(exchange);
         JsonBody body = exchange.body();
-        checkCurrencyOfKey(body);
+        LedgerBodies.checkCurrencyOfKey(body);
         CompletableFuture<Settlement> settled = body.hasField("idempotencyKey") || body.hasField("account")
                 ? Settlement.resolveKey(
                         exchange,
@@ -194,7 +194,7 @@ final class LedgerRoutes {
     private static CompletableFuture<Response> lookUpPosting(Exchange exchange) {
         requireLedger(exchange);
         JsonBody parameters = JsonBody.ofParameters(exchange.parameters());
-        checkCurrencyOfKey(parameters);
+        LedgerBodies.checkCurrencyOfKey(parameters);
         KeyScope scope = createScope(
                 exchange.getLong("account", 0, Long.MAX_VALUE),
                 KeyScope.ANY_PAYMENT,
@@ -204,11 +204,6 @@ final class LedgerRoutes {
                 .thenCompose(settlement -> settlement.verdict().status() == RecordVerdict.Status.DUPLICATE
                         ? readPosting(exchange.gateway(), settlement)
                         : CompletableFuture.completedFuture(toResponse(settlement)));
-    }
-
-    /** A key belongs to its account in all currencies, so a currency must not hide the verdict of a posting in another. */
-    private static void checkCurrencyOfKey(JsonBody fields) {
-        Currencies.checkName(LedgerBodies.findCurrency(fields));
     }
 
     /** No failure of the read becomes an error, because the verdict outlasts its record. */

@@ -2,9 +2,9 @@ package io.fencelog.server.http;
 
 import io.fencelog.api.Limits;
 import io.fencelog.ledger.LedgerOperation;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -19,8 +19,8 @@ public final class PaymentLines {
     private static final String TYPE_FIELD = "operation";
     private static final byte[] NO_MEMO = {};
 
-    /** A replay has no session, and waits for no credit. */
-    private static final Set<String> HTTP_ONLY_FIELDS = Set.of("requestId", "waitForCredit");
+    /** A replay has no session. */
+    private static final String SESSION_FIELD = "requestId";
 
     /** By the singular of the last segment of their path. */
     private static final Map<String, Route> WRITES_BY_OPERATION = LedgerRoutes.ROUTES.stream()
@@ -37,14 +37,23 @@ public final class PaymentLines {
             @Nullable LedgerOperation operation,
             byte[] memo) {}
 
-    /** Throws {@link IllegalArgumentException} with the invalid field. */
-    public static Line parseLine(byte[] text) {
-        JsonBody body = JsonBody.parse(PARSER, text, TYPE_FIELD, PaymentLines::listFields);
+    /**
+     * Parses a line without surrounding white space, or throws {@link IllegalArgumentException} with the invalid field. A body that the
+     * caller has stored may have {@code waitForCredit}, which a replay ignores.
+     */
+    public static Line parseLine(String text) {
+        if (!text.startsWith("{") || !text.endsWith("}")) {
+            throw new IllegalArgumentException(
+                    "not valid JSON Lines: expected a JSON object on each line, and nothing else");
+        }
+        JsonBody body =
+                JsonBody.parse(PARSER, text.getBytes(StandardCharsets.UTF_8), TYPE_FIELD, PaymentLines::listFields);
         String name = body.getText(TYPE_FIELD);
         String idempotencyKey = body.getText("idempotencyKey");
         Limits.checkIdempotencyKey(idempotencyKey);
         long createdAtMillis = body.getKeyTime("createdAtMillis");
         if (name.equals(RESOLVE)) {
+            LedgerBodies.checkCurrencyOfKey(body);
             return new Line(idempotencyKey, createdAtMillis, body.getLong("account", 0), null, NO_MEMO);
         }
         LedgerOperation operation =
@@ -57,10 +66,10 @@ public final class PaymentLines {
 
     private static List<String> listFields(String name) {
         List<String> fields = name.equals(RESOLVE)
-                ? List.of("idempotencyKey", "createdAtMillis", "account")
+                ? List.of("idempotencyKey", "createdAtMillis", "account", "currency")
                 : findWrite(name).bodyFields();
         return Stream.concat(Stream.of(TYPE_FIELD), fields.stream())
-                .filter(field -> !HTTP_ONLY_FIELDS.contains(field))
+                .filter(field -> !field.equals(SESSION_FIELD))
                 .toList();
     }
 
