@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.exc.StreamConstraintsException;
 import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
@@ -60,6 +61,9 @@ final class JsonBody {
     private static JsonNode parseTree(JsonMapper parser, byte[] bytes) {
         try {
             return bytes.length == 0 ? parser.createObjectNode() : parser.readTree(bytes);
+        } catch (StreamConstraintsException e) {
+            throw new IllegalArgumentException(
+                    "body exceeds a limit, so split it if it is a batch: " + e.getOriginalMessage(), e);
         } catch (JacksonException e) {
             throw new IllegalArgumentException("body is not valid JSON: " + e.getOriginalMessage(), e);
         }
@@ -71,8 +75,8 @@ final class JsonBody {
         }
         for (String name : root.propertyNames()) {
             if (!knownFields.contains(name)) {
-                throw new IllegalArgumentException(
-                        "unknown field \"" + ApiException.abbreviate(name) + "\"; expected " + knownFields);
+                throw new IllegalArgumentException("unknown field \"%s\" in %s; expected %s"
+                        .formatted(ApiException.abbreviate(name), objectName, knownFields));
             }
         }
         return new JsonBody(root);

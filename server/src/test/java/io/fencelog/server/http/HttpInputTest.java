@@ -64,6 +64,7 @@ class HttpInputTest {
         {"requestId":7,"account":1,"amount":5}                           | requestId=7 is not a string
         {"requestId":"a:0:1:1","account":1,"amount":5} {}                | Trailing token
         {"account":[[[1]]]}                                              | nesting depth (4) exceeds
+        {"account":[[[1]]]}                                              | body exceeds a limit
         {"account":                                                      | not valid JSON
         []                                                               | body=[] is not a JSON object
         ' '                                                              | is not a JSON object

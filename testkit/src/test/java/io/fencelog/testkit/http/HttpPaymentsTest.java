@@ -276,7 +276,7 @@ class HttpPaymentsTest {
             transfers        | {'debitAccount':1,'legs':[]}                                        | legs length=0 is below the minimum of 1
             transfers        | {'debitAccount':1,'legs':[SEVENTEEN_LEGS]}                          | legs length=17 exceeds the limit of 16
             transfers        | {'debitAccount':1,'amount':1,'legs':[{'creditAccount':4,'amount':1}]} | legs replaces creditAccount and amount
-            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':1,'fee':1}]}  | unknown field "fee"
+            transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':1,'fee':1}]}  | unknown field "fee" in legs[0]
             transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':0}]}          | legs[0]: amount=0 is below the minimum of 1
             transfers        | {'debitAccount':1,'legs':[{'creditAccount':4,'amount':'9223372036854775807'},{'creditAccount':4,'amount':1}]} | the sum of the amounts of legs exceeds
             deposits         | {'account':1,'amount':1,'currency':'eur'}                           | currency="eur" is not 3 to 12 capital
