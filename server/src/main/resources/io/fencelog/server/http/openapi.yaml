@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: fencelog HTTP API
-  version: '1'
+  version: 0.6.0
   description: >-
     Every node serves every call. Only an outcome of committed or never settles a request: after an error or a timeout
     it may still commit, so repeat it under the same key or request ID, or resolve it. A request with the header

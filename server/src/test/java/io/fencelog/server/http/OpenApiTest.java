@@ -2,6 +2,7 @@ package io.fencelog.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.fencelog.api.Version;
 import io.fencelog.ledger.LedgerStatus;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.protocol.NodeInfo;
@@ -48,6 +49,11 @@ class OpenApiTest {
                 .map(route ->
                         new Route(route.method(), route.segments(), route.queryParameters(), route.bodyFields(), null))
                 .containsExactlyInAnyOrderElementsOf(documented);
+    }
+
+    @Test
+    void reportsTheRelease() {
+        assertThat(document.at("/info/version").asString()).isEqualTo(Version.CURRENT);
     }
 
     @Test
