@@ -39,7 +39,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -143,8 +142,7 @@ final class BackupCommand {
 
     @Command(name = "list", description = "Lists the complete backups of a directory.")
     void listBackups(
-            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
-            @Mixin StoreOptions stores,
+            @Mixin StoreParameter location,
             @Mixin Output output,
             @Option(
                             names = "--last",
@@ -157,7 +155,7 @@ final class BackupCommand {
         if (lastCount != null && lastCount < 1) {
             throw new UsageException("--last=" + lastCount + " must be at least 1");
         }
-        try (ObjectStore store = stores.openStore(location)) {
+        try (ObjectStore store = location.openStore()) {
             printBackups(
                     lastCount == null ? BackupDirectory.open(store) : BackupDirectory.openManifests(store),
                     lastCount,
@@ -196,8 +194,7 @@ final class BackupCommand {
             name = "verify",
             description = "Checks every byte of a directory, reports what it lacks, and replays each backup in memory.")
     int verifyBackups(
-            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
-            @Mixin StoreOptions stores,
+            @Mixin StoreParameter location,
             @Mixin Output output,
             @Option(
                             names = "--state-machine-jar",
@@ -213,7 +210,7 @@ final class BackupCommand {
                                     "Checks the files of records that no kept backup restores only by their names.")
                     boolean skipsOldRecords)
             throws IOException {
-        try (ObjectStore store = stores.openStore(location)) {
+        try (ObjectStore store = location.openStore()) {
             return verifyDirectory(BackupDirectory.openShard(store, shard), stateMachineJar, skipsOldRecords, output);
         }
     }
@@ -266,8 +263,7 @@ final class BackupCommand {
             name = "read",
             description = "Prints the archived records of one shard as JSON Lines, trimmed ones included.")
     void readRecords(
-            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
-            @Mixin StoreOptions stores,
+            @Mixin StoreParameter location,
             @Mixin BackupNumberOption selection,
             @Mixin Output output,
             @Option(names = "--shard", paramLabel = "S", required = true, description = "The shard to read.") int shard,
@@ -277,7 +273,7 @@ final class BackupCommand {
                     @Nullable
                     Long limit)
             throws IOException {
-        try (ObjectStore store = stores.openStore(location)) {
+        try (ObjectStore store = location.openStore()) {
             printRecords(
                     selection.readBackup(store, shard),
                     shard,
@@ -313,8 +309,7 @@ final class BackupCommand {
             description =
                     "Deletes old backups with their snapshots. It may run beside `create`, and keeps the latest backup.")
     void pruneBackups(
-            @Parameters(paramLabel = StoreOptions.LABEL, description = StoreOptions.DESCRIPTION) String location,
-            @Mixin StoreOptions stores,
+            @Mixin StoreParameter location,
             @Mixin Output output,
             @Option(
                             names = "--keep",
@@ -328,7 +323,7 @@ final class BackupCommand {
                                     "Also deletes the older records that the cluster has trimmed, of which this may be the only copy.")
                     boolean deletesRecords)
             throws IOException {
-        try (ObjectStore store = stores.openStore(location)) {
+        try (ObjectStore store = location.openStore()) {
             BackupPruner.Result result =
                     BackupPruner.prune(store, System.currentTimeMillis() - keep.toMillis(), deletesRecords);
             output.printResult(
