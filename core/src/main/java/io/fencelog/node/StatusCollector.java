@@ -1,8 +1,6 @@
 package io.fencelog.node;
 
-import io.fencelog.node.core.MetadataStore;
 import io.fencelog.node.core.NodeContext;
-import io.fencelog.node.core.ReplicaSet;
 import io.fencelog.node.delivery.DeliveryStatus;
 import io.fencelog.node.divergence.DivergenceDetector;
 import io.fencelog.node.enrollment.Enrollment;
@@ -15,7 +13,6 @@ import io.fencelog.node.peer.PeerTable;
 import io.fencelog.node.peer.StateLimit;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.Replica;
-import io.fencelog.replica.core.Tuning;
 import io.fencelog.storage.LostHistoryFile;
 import io.fencelog.storage.Storage;
 import java.util.ArrayList;
@@ -24,17 +21,13 @@ import java.util.Set;
 
 /** Builds the immutable status of a node. */
 final class StatusCollector {
-    private final int localNodeId;
-    private final Tuning tuning;
-    private final MetadataStore metadataStore;
-    private final ReplicaSet replicas;
+    private final NodeContext context;
     private final PeerTable peers;
     private final StateLimit stateLimit;
     private final ClusterClock clusterClock;
     private final DivergenceDetector divergence;
     private final Enrollment enrollment;
     private final HealthMonitor health;
-    private final Storage storage;
     private final PeerAdmission admission;
 
     StatusCollector(
@@ -46,21 +39,18 @@ final class StatusCollector {
             Enrollment enrollment,
             HealthMonitor health,
             PeerAdmission admission) {
-        localNodeId = context.nodeId();
-        tuning = context.tuning();
-        metadataStore = context.metadataStore();
-        replicas = context.replicas();
+        this.context = context;
         this.peers = peers;
         this.stateLimit = stateLimit;
         this.clusterClock = clusterClock;
         this.divergence = divergence;
         this.enrollment = enrollment;
         this.health = health;
-        storage = context.storage();
         this.admission = admission;
     }
 
     NodeStatus collectStatus(DeliveryStatus messages, List<FlowStatus> flow, Set<Integer> peerIds) {
+        Storage storage = context.storage();
         List<String> problems = new ArrayList<>(health.getProblems());
         problems.addAll(stateLimit.findProblems());
         problems.addAll(admission.findProblems(peers::isAlive));
@@ -69,13 +59,13 @@ final class StatusCollector {
         problems.addAll(divergence.getProblems());
         problems.addAll(clusterClock.findProblems());
         problems.addAll(findKeyLossProblems());
-        if (metadataStore.getMetadata().version() == 0) {
+        if (context.metadataStore().getMetadata().version() == 0) {
             problems.add("the data directory is empty and no peer has answered; a new cluster needs `fencelog init`");
         }
-        if (metadataStore.getMetadata().isRetired(localNodeId)
-                && !replicas.getAll().isEmpty()) {
+        if (context.metadataStore().getMetadata().isRetired(context.nodeId())
+                && !context.replicas().getAll().isEmpty()) {
             problems.add("this node was removed before it could delete "
-                    + replicas.getAll().size() + " replicas; stop it, and move its data directory away");
+                    + context.replicas().getAll().size() + " replicas; stop it, and move its data directory away");
         }
         List<LostHistoryFile> lostFiles = storage.getLostHistory().getFiles();
         for (LostHistoryFile file : lostFiles) {
@@ -90,27 +80,30 @@ final class StatusCollector {
                             .formatted(preservedFiles.size(), preservedFiles.get(0)));
         }
         return new NodeStatus(
-                localNodeId,
+                context.nodeId(),
                 health.getHealth(),
-                metadataStore.getMetadata(),
+                context.metadataStore().getMetadata(),
                 messages,
                 flow,
                 storage.getLagMillis(),
                 stateLimit.getStateBytes(),
-                tuning.maxStateBytes(),
+                context.tuning().maxStateBytes(),
                 lostFiles.size() + preservedFiles.size(),
                 peerIds.stream().filter(peerId -> !peers.isAlive(peerId)).toList(),
                 List.copyOf(problems),
-                replicas.getAll().stream().map(Replica::getStatus).toList(),
+                context.replicas().getAll().stream().map(Replica::getStatus).toList(),
                 storage.isFull(),
-                NodeCapacity.measure(tuning.maxStateBytes(), storage, replicas.getAll()));
+                NodeCapacity.measure(
+                        context.tuning().maxStateBytes(),
+                        storage,
+                        context.replicas().getAll()));
     }
 
     /** Not a problem of the replicas, which would also block restarts and changes of membership. */
     private List<String> findKeyLossProblems() {
-        long acceptedMillis = metadataStore.getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS);
+        long acceptedMillis = context.metadataStore().getMetadata().getSetting(Setting.ACCEPTED_KEY_LOSS_MILLIS);
         List<String> problems = new ArrayList<>();
-        for (Replica replica : replicas.getAll()) {
+        for (Replica replica : context.replicas().getAll()) {
             long lossMillis = replica.getState().getLatestKeyLossMillis();
             if (lossMillis > acceptedMillis) {
                 problems.add(
