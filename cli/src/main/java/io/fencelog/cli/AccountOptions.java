@@ -1,10 +1,11 @@
 package io.fencelog.cli;
 
 import io.fencelog.client.FencelogTransport;
-import io.fencelog.ledger.AccountState;
 import io.fencelog.ledger.client.LedgerClient;
+import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
 import picocli.CommandLine.Mixin;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The arguments of the commands that read one account, and the read itself. */
 final class AccountOptions {
@@ -20,11 +21,14 @@ final class AccountOptions {
     @Mixin
     AccountParameter account = new AccountParameter();
 
-    AccountState readAccount() throws IOException {
+    ObjectNode readAccount() throws IOException {
         long number = account.getNumber();
         String currencyName = currency.getName();
         try (FencelogTransport transport = cluster.connectTransport()) {
-            return LedgerClient.getAccount(transport, number, currencyName).join();
+            return AccountJson.create(
+                    number,
+                    currencyName,
+                    LedgerClient.getAccount(transport, number, currencyName).join());
         }
     }
 }

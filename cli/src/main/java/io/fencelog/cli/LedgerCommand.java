@@ -11,7 +11,6 @@ import io.fencelog.ledger.Leg;
 import io.fencelog.ledger.client.AuditReport;
 import io.fencelog.ledger.client.KeyedLedgerClient;
 import io.fencelog.ledger.client.LedgerAudit;
-import io.fencelog.server.http.AccountJson;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -148,6 +147,7 @@ final class LedgerCommand {
             @Option(
                             names = "--overdraft-limit",
                             paramLabel = "AMOUNT",
+                            converter = AmountParameters.Converter.class,
                             description = "How far debits may take the balance below 0.")
                     @Nullable
                     Long overdraftLimit,
@@ -166,17 +166,15 @@ final class LedgerCommand {
 
     @Command(name = "balance", description = "Reads an account's balance linearizably.")
     void printBalance(@Mixin AccountOptions options) throws IOException {
-        long balance = options.readAccount().balance();
-        options.output.printResult(
-                Map.of("account", options.account.getNumber(), "balance", balance), Long.toString(balance));
+        ObjectNode json = options.readAccount().retain("account", "currency", "balance");
+        options.output.printResult(json, json.get("balance").asString());
     }
 
     @Command(
             name = "account",
             description = "Reads an account's balance, held and available amounts, and settings linearizably.")
     void printAccount(@Mixin AccountOptions options) throws IOException {
-        ObjectNode json =
-                AccountJson.create(options.account.getNumber(), options.currency.getName(), options.readAccount());
+        ObjectNode json = options.readAccount();
         options.output.printResult(
                 json,
                 json.propertyStream()
