@@ -76,6 +76,8 @@ public final class LedgerFeed {
      * so after a failure, some checkpoints may still be at {@code savedCursor}.
      */
     public CompletableFuture<FeedCursor> saveConsumer(String consumer, FeedCursor savedCursor, FeedCursor cursor) {
+        FeedReader.checkCursor(calls, savedCursor);
+        FeedReader.checkCursor(calls, cursor);
         return Futures.collectShards(log.getShardCount(), shard -> {
                     FeedCursor.Position position = cursor.positions().get(shard);
                     return position.equals(savedCursor.positions().get(shard))

@@ -15,6 +15,7 @@ import io.fencelog.testkit.EmbeddedCluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -146,6 +147,9 @@ class LedgerFeedTest {
         }
         assertThatThrownBy(feed.readEvents(foreign, 1, WAIT)::join).hasMessageContaining("belongs to another cluster");
         assertThatThrownBy(() -> feed.readEvents(new FeedCursor(List.of()), 1, WAIT))
+                .hasMessageContaining("shardCount=2");
+        FeedCursor threeShards = new FeedCursor(Collections.nCopies(3, new FeedCursor.Position(0, 0)));
+        assertThatThrownBy(() -> feed.saveConsumer("reports", foreign, threeShards))
                 .hasMessageContaining("shardCount=2");
     }
 
