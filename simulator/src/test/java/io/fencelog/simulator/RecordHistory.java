@@ -84,10 +84,6 @@ final class RecordHistory {
         return record == null ? -1 : record.offset();
     }
 
-    boolean isSettled(RequestId id) {
-        return isApplied(id) || neverIds.contains(id);
-    }
-
     /** Returns whether {@code id} was answered never, or has a record below {@code endOffset}. */
     boolean isSettledBefore(RequestId id, long endOffset) {
         return neverIds.contains(id) || (isApplied(id) && findOffset(id) < endOffset);
