@@ -160,6 +160,11 @@ With a region down, a surviving machine spent about 2.1 of its 8 cores in user c
 
 **Why the last were last.** 28 of the 660 seconds had a p99 over 150 ms, and 13 over 200. Four of those were around the cut, and one followed the return. Six were consecutive, in a half minute in which a needed machine had an fsync of 121 ms. Two are not explained.
 
+## The release's run
+
+**Questions.** Does the release meet the waits again, on another set of machines? And with its 200 million accounts at two thirds of that rate, what do the return of a killed machine and a restart of all machines cost when each has its own processors and disk?
+One machine cannot tell: there, five nodes share a disk, and both faults stalled writes for about 6 s.
+
 ## What remains
 
 - **The margin depends on the machines.** With a region down, the slowest of six machines sets the tail, and p99.9 has 46 ms to spare. The quiet hosts and the new code were not separated: the two builds never ran on the same machines.
