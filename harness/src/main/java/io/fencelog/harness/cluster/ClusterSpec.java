@@ -55,11 +55,6 @@ public record ClusterSpec(
             // Profiling and C2 delay the first write after a restart by seconds, although a warm cluster is faster with
             // them.
             "-XX:TieredStopAtLevel=1",
-            // By default, C1 compiles a method long before interpreting it has cost as much. That doubles its time.
-            "-XX:Tier3InvocationThreshold=1500",
-            "-XX:Tier3MinInvocationThreshold=700",
-            "-XX:Tier3CompileThreshold=6000",
-            "-XX:Tier3BackEdgeThreshold=20000",
             // At a random address, each process copies and rewrites the class archive.
             "-XX:+UnlockDiagnosticVMOptions",
             "-XX:ArchiveRelocationMode=0");
