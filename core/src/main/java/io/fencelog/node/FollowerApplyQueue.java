@@ -23,13 +23,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class FollowerApplyQueue {
     /** The iterations of a restarted node take 100 ms and more. A fixed slice would leave its new leaders a twentieth of them. */
-    private static final long MAX_LEADER_SLICE_NANOS = 10 * TimeSlice.MAX_NANOS;
+    private static final long MAX_SLICE_NANOS = 10 * TimeSlice.MAX_NANOS;
 
     /** With similar backlogs, the preferred followers suffice. The others substitute for one that is far behind, or absent. */
     private static final int SUBSTITUTE_COST_FACTOR = 3;
 
+    /** Ranks a follower without entries of an earlier term last. */
+    private static final long CURRENT_TERM_COST = Long.MAX_VALUE;
+
     private final @Nullable ApplyWorkers workers;
     private final TimeSlice leaderSlice;
+
+    /** Grows too, or the replicas that nothing waits for would fall behind an overload, and a restart would have to apply their backlog. */
+    private final TimeSlice backlogSlice;
+
     private final Queue<Replica> loopReplicas = new ArrayDeque<>();
     private final Queue<Replica> workerReplicas = new ArrayDeque<>();
     private long unappliedBytes;
@@ -42,7 +49,8 @@ final class FollowerApplyQueue {
 
     FollowerApplyQueue(@Nullable ApplyWorkers workers, TimeSource time) {
         this.workers = workers;
-        leaderSlice = new TimeSlice(time, TimeSlice.MAX_NANOS, MAX_LEADER_SLICE_NANOS);
+        leaderSlice = new TimeSlice(time, TimeSlice.MAX_NANOS, MAX_SLICE_NANOS);
+        backlogSlice = new TimeSlice(time, TimeSlice.MAX_NANOS, MAX_SLICE_NANOS);
     }
 
     void add(Replica replica) {
@@ -68,14 +76,27 @@ final class FollowerApplyQueue {
         queuedBytes = 0;
     }
 
-    /** Applies at least one entry, and more until {@code isOver}. Returns whether more can follow at once. */
+    /**
+     * Applies at least one entry, and returns whether more can follow at once. While the first write of a term waits for some replicas,
+     * the others apply only until {@code isOver}.
+     */
     boolean applyOnLoop(BooleanSupplier isOver, Predicate<Replica> isPreferredFollower) {
         if (loopReplicas.isEmpty()) {
             leaderSlice.finish(false);
+            backlogSlice.finish(false);
             return false;
         }
         leaderSlice.start();
-        leaderSlice.finish(applyInLeaderSlice(selectAwaited(isPreferredFollower)));
+        List<RankedReplica> awaited = selectAwaited(isPreferredFollower);
+        leaderSlice.finish(applyInLeaderSlice(awaited));
+        boolean delaysFirstWrite = !awaited.isEmpty() && awaited.get(0).cost() < CURRENT_TERM_COST;
+        backlogSlice.start();
+        boolean canApply = applyInTurns(delaysFirstWrite ? isOver : backlogSlice::isOver);
+        backlogSlice.finish(canApply);
+        return canApply;
+    }
+
+    private boolean applyInTurns(BooleanSupplier isOver) {
         boolean canApply = false;
         for (int remaining = loopReplicas.size(); remaining > 0; remaining--) {
             Replica replica = loopReplicas.remove();
@@ -125,7 +146,7 @@ final class FollowerApplyQueue {
             if (driver.isAwaitedAsLeader()) {
                 awaited.add(new RankedReplica(replica, 0));
             } else if (isPreferredFollower.test(replica)) {
-                long cost = driver.hasBacklogOfEarlierTerm() ? replica.getUnappliedBytes() : Long.MAX_VALUE;
+                long cost = driver.hasBacklogOfEarlierTerm() ? replica.getUnappliedBytes() : CURRENT_TERM_COST;
                 awaited.add(new RankedReplica(replica, cost));
             } else if (driver.isAwaitedForResults() && driver.hasBacklogOfEarlierTerm()) {
                 awaited.add(new RankedReplica(replica, SUBSTITUTE_COST_FACTOR * replica.getUnappliedBytes()));

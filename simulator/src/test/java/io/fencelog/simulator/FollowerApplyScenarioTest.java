@@ -175,15 +175,39 @@ class FollowerApplyScenarioTest extends Scenario {
         Replica likelyLeader = findReplicaOfNode5(5);
         assertThat(likelyLeader.getUnappliedBytes()).isPositive();
 
-        for (int iterationCount = 0; iterationCount < 15; iterationCount++) {
+        runLongIterationsOfNode5(15);
+
+        assertThat(likelyLeader.getUnappliedBytes()).isZero();
+    }
+
+    @Test
+    void followerThatNothingAwaitsGetsAThirdOfALoopWithLongIterations() {
+        startCluster(Profile.createForBacklogs(1));
+        commitPayments(1);
+        events.runFor(200);
+        assertThat(cluster.getMetadata().getPlacement(SHARD).indexOf(5)).isGreaterThan(2);
+        network.dropPackets(packet ->
+                packet.message() instanceof RaftMessage.Row && packet.senderId() == 1 && packet.receiverId() == 5);
+        for (int count = 0; count < 200; count++) {
+            commitPayments(1);
+        }
+        long lastIndex = getLog(1).getCommitIndex();
+        deliverEntries(5, lastIndex, lastIndex);
+        cluster.stepMicros = 1000;
+
+        runLongIterationsOfNode5(15);
+
+        assertThat(getReplica(5).getAppliedIndex()).isEqualTo(lastIndex);
+    }
+
+    private void runLongIterationsOfNode5(int iterationCount) {
+        for (int iteration = 0; iteration < iterationCount; iteration++) {
             events.runFor(1);
             ActiveFault pause = cluster.getNode(5).getProcess().pause();
             events.runFor(200);
             pause.heal();
         }
         cluster.stepMicros = 0;
-
-        assertThat(likelyLeader.getUnappliedBytes()).isZero();
     }
 
     private long countUnappliedBytesOfNode5(boolean isInFirstMajority) {
