@@ -47,7 +47,7 @@ public final class Confirmation {
     public static QueryRunner createQueryRunner(ReplicaContext context) {
         // Twice the window leaves room for repeated checks.
         return new QueryRunner(
-                2 * UnconfirmedQueries.computeWindowBytes(context),
+                2 * QueryWindow.computeWindowBytes(context),
                 context.admission().queries,
                 context.time()::getMonotonicMillis);
     }
