@@ -191,15 +191,7 @@ class ClientTransportTest {
         try (TestNode node = TestNode.startWithLimit(Limit.MAX_CONNECTION_BUFFER_BYTES, 2 << 20);
                 BlockingConnection slow = openClient(node)) {
             int callCount = 200;
-            slow.send(repeatCall(callCount));
-            // All calls arrive first, because the node stops reading once the replies fill the buffer.
-            List<TestNode.ReceivedCall> calls = new ArrayList<>();
-            for (int index = 0; index < callCount; index++) {
-                calls.add(takeNext(node.calls));
-            }
-            for (TestNode.ReceivedCall call : calls) {
-                node.sendReply(call, LARGE_REPLY);
-            }
+            sendCallsWithLargeReplies(node, slow, callCount);
             int overloadedCount = 0;
             for (int index = 0; index < callCount; index++) {
                 if (slow.receiveReply() instanceof Reply.Failure failure && failure.code() == ErrorCode.OVERLOADED) {
@@ -217,10 +209,7 @@ class ClientTransportTest {
         try (TestNode node = TestNode.startWithLimit(Limit.MAX_TOTAL_BUFFER_BYTES, 4 << 20);
                 BlockingConnection slow = openClient(node);
                 BlockingConnection other = openClient(node)) {
-            slow.send(repeatCall(100));
-            for (int index = 0; index < 100; index++) {
-                node.sendReply(takeNext(node.calls), LARGE_REPLY);
-            }
+            sendCallsWithLargeReplies(node, slow, 100);
             assertThat(((ClientSocket) takeNext(node.disconnectedClients))
                             .getSocket()
                             .isOpen())
@@ -262,6 +251,19 @@ class ClientTransportTest {
             node.runOnLoop(() -> node.loop.runGuarded(() -> laterTaskRan.set(true)));
             assertThat(takeNext(node.fatalErrors)).isSameAs(failure);
             assertThat(laterTaskRan).isFalse();
+        }
+    }
+
+    /** All calls arrive before the first reply, because the node reads none once the replies have paused or closed the connection. */
+    private static void sendCallsWithLargeReplies(TestNode node, BlockingConnection client, int callCount)
+            throws Exception {
+        client.send(repeatCall(callCount));
+        List<TestNode.ReceivedCall> calls = new ArrayList<>();
+        for (int index = 0; index < callCount; index++) {
+            calls.add(takeNext(node.calls));
+        }
+        for (TestNode.ReceivedCall call : calls) {
+            node.sendReply(call, LARGE_REPLY);
         }
     }
 
