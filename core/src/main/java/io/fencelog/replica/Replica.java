@@ -25,7 +25,6 @@ import io.fencelog.replica.core.ReplicaCore;
 import io.fencelog.replica.core.ReplicaMetrics;
 import io.fencelog.replica.core.StageTimer;
 import io.fencelog.replica.dataloss.OrphanStatus;
-import io.fencelog.replica.messages.MessageCommands;
 import io.fencelog.replica.state.EntryBuilder;
 import io.fencelog.replica.transfer.CatchUp;
 import io.fencelog.storage.ShardStore;
@@ -46,6 +45,7 @@ public final class Replica extends ReplicaCore {
     private final Confirmation confirmation;
     private final ApplyDriver applyDriver;
     private final ReplicaFlusher flusher;
+    private final MessageEndpoint messageEndpoint;
 
     private @Nullable LeaderService service;
     private int reportedLeaderId = NodeInfo.NO_NODE;
@@ -62,6 +62,7 @@ public final class Replica extends ReplicaCore {
         confirmation = new Confirmation(this, context, applier, queryRunner);
         applyDriver = new ApplyDriver(this, owner, context, applier);
         flusher = new ReplicaFlusher(this, owner, applier);
+        messageEndpoint = new MessageEndpoint(this);
     }
 
     @Override
@@ -216,50 +217,6 @@ public final class Replica extends ReplicaCore {
         requestFlush();
     }
 
-    /** Returns whether this replica serves, in a format with messages, and has logged any loss of history before its term. */
-    public boolean canExchangeMessages() {
-        return isServing() && getState().hasMessages() && !isAwaitingGeneration();
-    }
-
-    /** Examines the orphans at {@code destinationShard}, and then restarts the pair's stream. Only a serving leader does so. */
-    public void reviewPair(int destinationShard) {
-        if (service != null) {
-            service.dataLoss.reviewPair(destinationShard);
-        }
-    }
-
-    /** Sets what runs after each apply on the event loop, which may have sent messages. */
-    public void setSendListener(@Nullable Runnable listener) {
-        applyDriver.setSendListener(listener);
-    }
-
-    /** Returns the message commands that join this leader's next entry. Requires {@link #canExchangeMessages}. */
-    public MessageCommands openMessageCommands() {
-        return Objects.requireNonNull(service).proposals.getMessageCommands();
-    }
-
-    /** Proposes the message commands that no entry has taken yet. Returns false instead if they should wait for one.
-     *
-     * @param retryNanos the longest time until the next call
-     */
-    public boolean tryProposeMessageCommands(long retryNanos) {
-        if (service != null && service.proposals.shouldMessagesWait(retryNanos)) {
-            return false;
-        }
-        if (service != null && service.proposals.requestMessageEntry()) {
-            requestFlush();
-        }
-        return true;
-    }
-
-    public long getCommitLatencyNanos() {
-        return service == null ? 0 : service.proposals.getCommitLatencyNanos();
-    }
-
-    public long getUnappliedMessageBytes() {
-        return service == null ? 0 : service.proposals.getUnappliedMessageBytes();
-    }
-
     /** Drops about {@code bytes} of applied entries from memory. Only with {@code overridePin} may that end a pin. */
     public void evictLog(long bytes, boolean overridePin) {
         long pinnedIndex =
@@ -378,6 +335,10 @@ public final class Replica extends ReplicaCore {
 
     public ReplicaFlusher getFlusher() {
         return flusher;
+    }
+
+    public MessageEndpoint getMessageEndpoint() {
+        return messageEndpoint;
     }
 
     /** Returns null unless this replica leads and has applied its term fence. */

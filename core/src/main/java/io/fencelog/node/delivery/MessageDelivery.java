@@ -193,7 +193,7 @@ public final class MessageDelivery {
             return false;
         }
         entryWaitStartNanos = nowNanos;
-        return waitingReplicas.removeIf(replica -> replica.tryProposeMessageCommands(retryNanos));
+        return waitingReplicas.removeIf(replica -> replica.getMessageEndpoint().tryProposeMessageCommands(retryNanos));
     }
 
     public DeliveryStatus getStatus() {
@@ -223,7 +223,7 @@ public final class MessageDelivery {
 
     /** Returns the buffer of message commands for the next entry of {@code replica}, which must be serving. */
     MessageCommands openLogCommands(Replica replica) {
-        MessageCommands commands = replica.openMessageCommands();
+        MessageCommands commands = replica.getMessageEndpoint().openMessageCommands();
         if (commands.getLength() == 0) {
             if (waitingReplicas.isEmpty()) {
                 entryWaitStartNanos = host.getTime().getMonotonicNanos();
@@ -259,7 +259,7 @@ public final class MessageDelivery {
     /** Returns null unless this node serves {@code shard} in a format with messages. Replaces the state of an earlier term. */
     private @Nullable LedShard findLedShard(int shard) {
         Replica replica = host.findReplica(shard);
-        boolean serving = replica != null && replica.canExchangeMessages();
+        boolean serving = replica != null && replica.getMessageEndpoint().canExchangeMessages();
         LedShard led = ledShards.get(shard);
         if (led != null
                 && !(serving

@@ -125,7 +125,7 @@ final class PairSender {
         if (pair.needsReview(receipt.generation(), receipt.receivedCount(), getLostGeneration())
                 && source.replica.getState().supports(CommandType.RESTART_STREAM)) {
             // This receipt is not logged, so the next leader would probe the destination too.
-            source.replica.reviewPair(route.destinationShard);
+            source.replica.getMessageEndpoint().reviewPair(route.destinationShard);
             startProbing();
             return;
         }

@@ -96,7 +96,7 @@ final class ShardReceiver {
     }
 
     void onDeliveries(int senderId, PeerMessage.Deliveries deliveries) {
-        if (replica.getUnappliedMessageBytes() > MAX_UNAPPLIED_BYTES) {
+        if (replica.getMessageEndpoint().getUnappliedMessageBytes() > MAX_UNAPPLIED_BYTES) {
             return;
         }
         for (int sourceShard : deliveries.probedShards()) {

@@ -60,7 +60,7 @@ final class ShardSender {
             PairSender sender = senders.get(destination);
             return sender != null && sender.isStopped();
         });
-        replica.setSendListener(() -> {
+        replica.getMessageEndpoint().setSendListener(() -> {
             outbox.drainRecentDestinations(destinationListener);
             requestConfirmation();
         });
@@ -113,7 +113,7 @@ final class ShardSender {
         closed = true;
         delivery.historyReads.cancelReads(this);
         delivery.chunkBudget.cancel(chunks -> chunks.getSource() == this);
-        replica.setSendListener(null);
+        replica.getMessageEndpoint().setSendListener(null);
         replica.setStoppedPairs(destination -> false);
         senders.values().forEach(sender -> sender.route.removeSenders(this));
     }
@@ -139,7 +139,7 @@ final class ShardSender {
         if (unconfirmedCounts.isEmpty()) {
             return;
         }
-        delivery.pacer.recordCommitLatency(replica.getCommitLatencyNanos());
+        delivery.pacer.recordCommitLatency(replica.getMessageEndpoint().getCommitLatencyNanos());
         long[] counts = unconfirmedCounts.toLongArray();
         unconfirmedCounts.clear();
         replica.getConfirmation().confirmResults(isConfirmed -> {
