@@ -52,6 +52,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Restart time](restart.md)
 - [The cost of a restart, with the optimizing compiler](restart-cost.md)
 - [The processor budget of a restart](restart-budget.md)
+- [The restart that took 6 s](restart-regression.md)
 - [Catch-up: snapshot first, then gaps](catch-up.md)
 - [One chunk transfer](chunk-transfer.md)
 - [What a snapshot install may discard](snapshot-install.md)
