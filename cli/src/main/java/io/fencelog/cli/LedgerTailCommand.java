@@ -1,6 +1,9 @@
 package io.fencelog.cli;
 
+import io.fencelog.api.ErrorCode;
+import io.fencelog.api.FencelogException;
 import io.fencelog.api.Limits;
+import io.fencelog.api.ShardDescription;
 import io.fencelog.api.internal.Futures;
 import io.fencelog.client.FencelogTransport;
 import io.fencelog.ledger.Currencies;
@@ -66,7 +69,7 @@ final class LedgerTailCommand extends TransportCommand {
         UsageException.checkMinimum("--limit", limit, 1);
         UsageException.checkArguments(() -> Currencies.checkName(currency));
         LedgerFeed feed = new LedgerFeed(transport);
-        FeedCursor cursor = findFirstCursor(feed);
+        FeedCursor cursor = findFirstCursor(transport, feed);
         Thread exitHook = new Thread(this::awaitSavedPage);
         Runtime.getRuntime().addShutdownHook(exitHook);
         try {
@@ -85,7 +88,7 @@ final class LedgerTailCommand extends TransportCommand {
         return ExitCodes.SUCCESS;
     }
 
-    private FeedCursor findFirstCursor(LedgerFeed feed) {
+    private FeedCursor findFirstCursor(FencelogTransport transport, LedgerFeed feed) {
         String name = consumer;
         String text = cursorText;
         if (name == null) {
@@ -95,11 +98,27 @@ final class LedgerTailCommand extends TransportCommand {
             Limits.checkName("--consumer", name);
             return name;
         });
-        FeedCursor requested = text == null ? null : findCursor(feed, text);
-        FeedCursor saved = feed.openConsumer(name).join();
-        return requested == null
-                ? saved
-                : feed.saveConsumer(name, saved, requested).join();
+        if (text == null) {
+            return feed.openConsumer(name).join();
+        }
+        FeedCursor requested = findCursor(feed, text);
+        checkRetained(transport, requested);
+        return feed.saveConsumer(name, feed.openConsumer(name).join(), requested)
+                .join();
+    }
+
+    /** Precedes every change of a checkpoint, so that a cursor in the archive neither registers the consumer nor moves a part of it. */
+    private static void checkRetained(FencelogTransport transport, FeedCursor cursor) {
+        for (ShardDescription description : Futures.collectShards(transport.getShardCount(), transport::describe)
+                .join()) {
+            long offset = cursor.positions().get(description.shard()).nextOffset();
+            if (offset < description.trimOffset()) {
+                throw new FencelogException(
+                        ErrorCode.OFFSET_TRIMMED,
+                        "--cursor has offset=%d on shard=%d, and no checkpoint can precede trimOffset=%d; omit --consumer to read archived events"
+                                .formatted(offset, description.shard(), description.trimOffset()));
+            }
+        }
     }
 
     private static FeedCursor findCursor(LedgerFeed feed, String text) {

@@ -52,6 +52,11 @@ class ArchivedReadsTest {
                     .containsSubsequence("balanceAfter=120", "second", "balanceAfter=100", "first", "no earlier entry");
             assertThat(runCommand(0, "ledger tail --cursor start --limit 2" + options))
                     .containsSubsequence("first", "second");
+            assertThat(runCommand(1, "ledger tail --cursor start --consumer reports --limit 1" + options))
+                    .contains("trimOffset=1", "omit --consumer");
+            assertThat(runCommand(0, "consumer list" + options)).doesNotContain("reports");
+            assertThat(runCommand(0, "ledger tail --consumer reports --limit 1" + options))
+                    .contains("second");
             for (int nodeId = 1; nodeId <= 3; nodeId++) {
                 URI uri = URI.create("http://127.0.0.1:%d/v1/shards/0/records?from=0"
                         .formatted(
