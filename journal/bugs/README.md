@@ -330,6 +330,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Tests
 
+- [The final scan of keys did not wait for the repair of an old hold's key](key-scan-rejects-incomplete-index.md)
 - [Bench reported credits as lost while they were in transit](bench-reads-growing-logs.md)
 - [The check of deletions took an uncommitted entry for a copy](uncommitted-entry-counted-as-copy.md)
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)

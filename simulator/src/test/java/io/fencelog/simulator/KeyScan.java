@@ -74,13 +74,14 @@ final class KeyScan {
 
     private void checkLookup(RequestId id, KeyId keyId, KeyLookup lookup) {
         CommittedLog log = expected.getLog(shard);
-        if (lookup == KeyLookup.Missing.UNKNOWN) {
+        boolean isExpired = log.getKeyExpiries().isExpired(keyId, findHorizonMillis());
+        if (lookup == KeyLookup.Missing.UNKNOWN || (lookup == KeyLookup.Missing.EXPIRED_OR_UNKNOWN && !isExpired)) {
             simulation.context.events().scheduleMillis(RETRY_MILLIS, () -> lookUpKey(id));
             return;
         }
         pendingCount--;
         if (!(lookup instanceof KeyLookup.Settled settled)) {
-            if (!log.getKeyExpiries().isExpired(keyId, findHorizonMillis())) {
+            if (!isExpired) {
                 throw new Violation(
                         "keys-on-every-replica", "node=" + node.id + " answered " + lookup + " for requestId=" + id);
             }
