@@ -81,12 +81,9 @@ final class Reconfigurer {
 
     private void moveReplicas(NodeInfo spare, BooleanSupplier isHealed) {
         do {
-            // Not replaceNode, which needs an unused ID: from the second iteration on, the spare node is listed.
-            addNode(spare);
-            replacedNode.ifPresent(node -> applyChange(() -> admin.drainNode(node.id())));
+            changeNodes(List.of(spare), replacedNode.stream().toList());
             toggleSetting(isHealed);
-            replacedNode.ifPresent(this::addNode);
-            applyChange(() -> admin.drainNode(spare.id()));
+            changeNodes(replacedNode.stream().toList(), List.of(spare));
             toggleSetting(isHealed);
         } while (!isHealed.getAsBoolean());
 
@@ -96,8 +93,16 @@ final class Reconfigurer {
                 metadata -> metadata.findNode(spare.id()).isEmpty());
     }
 
-    private void addNode(NodeInfo node) {
-        applyOnce(admin, () -> admin.addNode(node), metadata -> metadata.nodes().contains(node));
+    /** A separate addition would move replicas off the other nodes, and the cluster refuses to return them to an impaired one. */
+    private void changeNodes(List<NodeInfo> addedNodes, List<NodeInfo> drainedNodes) {
+        List<Integer> drainedIds = drainedNodes.stream().map(NodeInfo::id).toList();
+        applyOnce(
+                admin,
+                // An overlapping fault may have added a node again already.
+                () -> admin.readMetadata().thenCompose(metadata -> admin.changeNodes(addedNodes.stream().filter(node -> !metadata.nodes().contains(node)).toList(), drainedIds)),
+                metadata -> metadata.nodes().containsAll(addedNodes)
+                        && drainedIds.stream()
+                                .allMatch(nodeId -> metadata.findNode(nodeId).filter(NodeInfo::draining).isPresent()));
     }
 
     /** Applies a change that is refused when it is repeated, as after an attempt that timed out but was committed. */
