@@ -33,7 +33,7 @@ It needs an idle machine, on which two fast nodes outrun the segment writer of t
 Blocks that awaited the segment writer took 87 to 90 MiB, and the same entries took 104 to 108 more in the WAL's tail.
 
 A follower dropped entries above a backlog of six times `maxUncommittedBytes`. That setting has a floor of 16 MiB, so every heap under 512 MiB allowed 96 MiB, and held it twice.
-The limit is now at most 3/16 of the heap, but no lower than the backlog at which a leader refuses appends: 48 MiB here. Larger heaps keep their limit.
+The limit is now at most 3/16 of the heap, but no lower than the backlog at which a leader refuses appends: 48 MiB here. Larger heaps kept their limit, until [one of them failed too](slow-disk-exhausts-follower-heap.md).
 
 The unchanged test then passed 20 of 20 such runs. The highest heap after a full collection fell from 233 to 182 MiB, and was at most 110 on the five other nodes with the most such collections. Test: `TuningTest`.
 

@@ -51,10 +51,11 @@ public record Tuning(
 
     /**
      * Returns the storage backlog above which a follower drops entries. A waiting entry takes twice its size, in its block and in the
-     * WAL's tail, so a small heap lowers this as far as the backlog at which a leader refuses appends.
+     * WAL's tail, and both must fit beside the state and the log cache. So the heap lowers this as far as the backlog at which a
+     * leader refuses appends.
      */
     public long getSaturatedBacklogBytes() {
-        return Math.min(6 * maxUncommittedBytes, Math.max(2 * getMaxBacklogBytes(), heapBytes / 16 * 3));
+        return Math.min(6 * maxUncommittedBytes, Math.max(2 * getMaxBacklogBytes(), heapBytes / 32 * 3));
     }
 
     /** Returns the storage backlog above which leaders move away. It leaves a third of the budget of appends. */

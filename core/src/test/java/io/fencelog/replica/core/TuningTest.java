@@ -14,4 +14,13 @@ class TuningTest {
         assertThat(2 * tuning.getSaturatedBacklogBytes()).isLessThanOrEqualTo(tuning.heapBytes() * 3 / 8);
         assertThat(tuning.getSaturatedBacklogBytes()).isGreaterThan(tuning.getMaxBacklogBytes());
     }
+
+    @ParameterizedTest
+    @ValueSource(longs = {512, 1200, 16_384})
+    void saturatedBacklogLeavesAFifthOfTheHeapBesideTheStateAndTheLogCache(long heapMebibytes) {
+        Tuning tuning = Tuning.forHeap(heapMebibytes << 20);
+
+        assertThat(2 * tuning.getSaturatedBacklogBytes() + tuning.maxStateBytes() + tuning.logCacheBytes())
+                .isLessThanOrEqualTo(tuning.heapBytes() * 4 / 5);
+    }
 }
