@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -52,6 +54,9 @@ public final class LocalCluster {
     private static final String CERTIFICATE_DIRECTORY = "certs";
     private static final Duration CERTIFICATE_VALIDITY = Duration.ofDays(3650);
     private static final Caller ADMIN = new Caller("admin", CallerRole.ADMIN);
+
+    /** One shutdown hook restarts the killed nodes while another destroys their cluster. No process may start in between. */
+    private static final ReadWriteLock DESTRUCTION_LOCK = new ReentrantReadWriteLock();
 
     private final Path directory;
 
@@ -194,9 +199,14 @@ public final class LocalCluster {
 
     /** Like {@link #startNode}, in parallel. */
     public void startNodes(List<NodeInfo> nodes) {
-        checkPortOwners();
-        startProxy();
-        nodes.forEach(node -> launchNode(node.id()));
+        DESTRUCTION_LOCK.readLock().lock();
+        try {
+            checkPortOwners();
+            startProxy();
+            nodes.forEach(node -> launchNode(node.id()));
+        } finally {
+            DESTRUCTION_LOCK.readLock().unlock();
+        }
         nodes.forEach(node -> awaitHttpSuccess(node, "/v1/status", client -> {}));
     }
 
@@ -264,11 +274,16 @@ public final class LocalCluster {
 
     /** Kills every process and deletes the whole directory. For temporary clusters. */
     public void destroy() throws IOException {
-        // Without this file, no other thread can launch a node.
-        Files.deleteIfExists(directory.resolve(JVM_OPTIONS_FILE));
-        getNodes().forEach(node -> getProcess(node.id()).kill());
-        getProxyProcess().kill();
-        FileUtils.deleteDirectory(directory.toFile());
+        DESTRUCTION_LOCK.writeLock().lock();
+        try {
+            // Without this file, no other thread can launch a node.
+            Files.deleteIfExists(directory.resolve(JVM_OPTIONS_FILE));
+            getNodes().forEach(node -> getProcess(node.id()).kill());
+            getProxyProcess().kill();
+            FileUtils.deleteDirectory(directory.toFile());
+        } finally {
+            DESTRUCTION_LOCK.writeLock().unlock();
+        }
     }
 
     static CertificateAuthority openAuthority(Path directory) {
