@@ -99,10 +99,17 @@ final class Reconfigurer {
         applyOnce(
                 admin,
                 // An overlapping fault may have added a node again already.
-                () -> admin.readMetadata().thenCompose(metadata -> admin.changeNodes(addedNodes.stream().filter(node -> !metadata.nodes().contains(node)).toList(), drainedIds)),
+                () -> admin.readMetadata()
+                        .thenCompose(metadata -> admin.changeNodes(
+                                addedNodes.stream()
+                                        .filter(node -> !metadata.nodes().contains(node))
+                                        .toList(),
+                                drainedIds)),
                 metadata -> metadata.nodes().containsAll(addedNodes)
                         && drainedIds.stream()
-                                .allMatch(nodeId -> metadata.findNode(nodeId).filter(NodeInfo::draining).isPresent()));
+                                .allMatch(nodeId -> metadata.findNode(nodeId)
+                                        .filter(NodeInfo::draining)
+                                        .isPresent()));
     }
 
     /** Applies a change that is refused when it is repeated, as after an attempt that timed out but was committed. */
