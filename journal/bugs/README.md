@@ -321,6 +321,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [Pipelined requests stalled status](pipelined-requests-stall-status.md)
 - [Reads of a hot balance took several round trips, and filled their window](hot-balance-reads-fill-their-window.md)
 - [A burst of large messages exhausted a small heap](pair-windows-exhaust-the-heap.md)
+- [A slow disk exhausted a follower's heap](slow-disk-exhausts-follower-heap.md)
 - [The checks of queries stalled writes](query-checks-stall-writes.md)
 - [A query returned another caller's result](reused-query-result.md)
 - [Partly open: three ways in which one caller affected others](shared-resources.md)
