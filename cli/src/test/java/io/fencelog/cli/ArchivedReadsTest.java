@@ -30,7 +30,7 @@ class ArchivedReadsTest {
     Path directory;
 
     @Test
-    void trimsOnlyArchivedRecordsAndStillServesThem() throws Exception {
+    void trimsOnlyArchivedRecordsAndStillServesThem(@TempDir Path restoredDirectory) throws Exception {
         ArchiveConfig archive = new ArchiveConfig(directory.toString(), List.of(), false);
         try (EmbeddedCluster cluster = EmbeddedCluster.builder()
                 .nodes(3)
@@ -52,6 +52,11 @@ class ArchivedReadsTest {
                     .containsSubsequence("balanceAfter=120", "second", "balanceAfter=100", "first", "no earlier entry");
             assertThat(runCommand(0, "ledger tail --cursor start --limit 2" + options))
                     .containsSubsequence("first", "second");
+            assertThat(runCommand(1, "ledger tail --cursor start --consumer reports --limit 1" + options))
+                    .contains("trimOffset=1", "omit --consumer");
+            assertThat(runCommand(0, "consumer list" + options)).doesNotContain("reports");
+            assertThat(runCommand(0, "ledger tail --consumer reports --limit 1" + options))
+                    .contains("second");
             for (int nodeId = 1; nodeId <= 3; nodeId++) {
                 URI uri = URI.create("http://127.0.0.1:%d/v1/shards/0/records?from=0"
                         .formatted(
@@ -61,6 +66,12 @@ class ArchivedReadsTest {
                                 .body())
                         .contains("first");
             }
+
+            Path config = Files.writeString(
+                    restoredDirectory.resolve("cluster.yaml"),
+                    CONFIG_START.replace("log,", "ledger,") + "archive: '" + directory + "/'}");
+            assertThat(runCommand(0, "restore --node 1 --from " + directory + " --config " + config))
+                    .contains("belongs to the original cluster");
         }
     }
 
