@@ -149,6 +149,17 @@ class ChecksTest(HistoryTestCase):
         self.add_call("settings", {}, {"retentionBytes": 1})
         self.assert_violation(checks.check_delayed_changes, "expected retentionBytes=0")
 
+    def test_setting_that_another_thread_changes_during_its_read(self) -> None:
+        self.add_call("change", {"name": "retentionBytes", "value": 1}, {})
+        self.add_call("change", {"name": "retentionBytes", "value": 0}, {})
+        self.add_call("settings", {}, {"retentionBytes": 1})
+        self.history.calls[-1] = replace(self.history.calls[-1], start=self.history.calls[-2].start)
+        self.assert_valid()
+
+    def test_pause_after_the_load_is_no_stall(self) -> None:
+        self.history.intervals += [Interval("load", [], 10, 14), Interval("outage", [], 24, 26)]
+        self.assert_valid()
+
     def test_slow_recovery(self) -> None:
         self.history.intervals += [Interval("load", [], 10, 26), Interval("outage", [], 10, 20)]
         self.assert_violation(checks.check_write_availability, "for 6.0 s")

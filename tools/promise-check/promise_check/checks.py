@@ -1,6 +1,7 @@
 """One function per promise. Each yields a description of every violation."""
 
 from base64 import b64decode
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
@@ -244,19 +245,20 @@ def check_archived_reads(analysis: Analysis) -> Iterator[str]:
 def check_delayed_changes(analysis: Analysis) -> Iterator[str]:
     """A checkpoint or setting keeps its acknowledged value until the next change is sent.
 
-    One thread makes all calls for a name, so their order in the history is their order in time.
+    One thread makes all changes of a name, so their order in the history is their order in time.
     """
-    expected_values: dict[str, int | None] = {}
+    changes_by_name = defaultdict(list)
     for call in analysis.history.calls:
         if call.kind == "change":
-            expected_values.pop(call.request["name"], None)
-            if call.status == 200:
-                expected_values[call.request["name"]] = call.request.get("value", call.request.get("offset"))
-        elif call.kind in ("checkpoint", "settings") and call.status == 200:
-            values = call.reply if call.kind == "settings" else {call.request["name"]: call.reply.get("offset")}
-            for name in values.keys() & expected_values.keys():
-                if values[name] != expected_values[name]:
-                    yield f"expected {name}={expected_values[name]} in {call}"
+            changes_by_name[call.request["name"]].append(call)
+    for read in [*analysis.history.select_successes("checkpoint"), *analysis.history.select_successes("settings")]:
+        values = read.reply if read.kind == "settings" else {read.request["name"]: read.reply.get("offset")}
+        for name in values.keys() & changes_by_name.keys():
+            sent_count = bisect_left(changes_by_name[name], read.end, key=lambda change: change.start)
+            change = changes_by_name[name][sent_count - 1]
+            expected_value = change.request.get("value", change.request.get("offset"))
+            if sent_count > 0 and change.status == 200 and change.end <= read.start and values[name] != expected_value:
+                yield f"expected {name}={expected_value} in {read}"
 
 
 def check_write_availability(analysis: Analysis) -> Iterator[str]:
@@ -269,7 +271,8 @@ def check_write_availability(analysis: Analysis) -> Iterator[str]:
     boundaries = [time for outage in outages for time in (outage.start, outage.end)]
     for load in analysis.history.select_intervals("load"):
         for shard in range(SHARD_COUNT):
-            for start, end in pairwise(sorted([load.start, load.end, *boundaries, *commit_times[shard]])):
+            times = [time for time in (*boundaries, *commit_times[shard]) if time < load.end]
+            for start, end in pairwise(sorted([load.start, load.end, *times])):
                 if end - start > MAX_WRITE_GAP_SECONDS and not any(
                     outage.start <= start < outage.end for outage in outages
                 ):
