@@ -10,6 +10,8 @@ final class LinkMeter {
     /** TCP turns a loss into a sudden delay, until the next heartbeat reveals the missing segment. */
     private static final long MIN_RETRANSMISSION_MICROS = 20_000;
 
+    private static final int MAX_SKIPPED_PER_GAP = 8;
+
     private LinkTiming received = LinkTiming.NONE;
     private long receiveMicros;
     private boolean echoDue;
@@ -21,6 +23,8 @@ final class LinkMeter {
     private long maxDelayMicros;
     /** One bit for each of the last 64 heartbeats, set if it revealed a loss. */
     private long lossBits;
+    /** One bit for each of the last 64 heartbeats that the peer has sent, set if it never arrived. */
+    private long skippedBits;
 
     /** Returns the timing of the next heartbeat to the peer. */
     LinkTiming createTiming(long nowMicros, int delayMicros, int lossCount) {
@@ -38,6 +42,7 @@ final class LinkMeter {
             boolean missed = timing.sequence() > received.sequence() + 1
                     || delayRiseMicros > 2 * loopDelayMicros + MIN_RETRANSMISSION_MICROS;
             sequenceGapCount += missed ? 1 : 0;
+            recordSequenceStep(timing.sequence() - received.sequence());
             // To the peer, a stall before this node's socket write looks like a retransmission.
             lost = missed
                     || (timing.sequenceGapCount() > received.sequenceGapCount()
@@ -56,6 +61,14 @@ final class LinkMeter {
         echoDue = timing.sequence() > 0;
     }
 
+    /** One outage counts as {@link #MAX_SKIPPED_PER_GAP} heartbeats, however long it was. */
+    private void recordSequenceStep(long step) {
+        if (step > 0) {
+            int skippedCount = (int) Math.min(step - 1, MAX_SKIPPED_PER_GAP);
+            skippedBits = (skippedBits << skippedCount | (1L << skippedCount) - 1) << 1;
+        }
+    }
+
     /** Forgets the peer's clock and counters, which its next boot does not continue. */
     void onDisconnected() {
         received = LinkTiming.NONE;
@@ -71,6 +84,11 @@ final class LinkMeter {
 
     long getRoundTripMicros() {
         return roundTripMicros;
+    }
+
+    /** Returns how many of the peer's last 64 heartbeats never arrived. Unlike {@link #getLossCount}, no stall raises it. */
+    int getSkippedCount() {
+        return Long.bitCount(skippedBits);
     }
 
     int getLossCount() {

@@ -40,6 +40,9 @@ public final class SlownessDetector {
     /** The stalls of slower peers cannot be told from retransmissions. */
     private static final long MAX_PEER_DELAY_FOR_LOSS_MICROS = 10_000;
 
+    /** Once the median link drops this many of 64 heartbeats, neither the peers' stalls nor their warm-up excuses a node. */
+    private static final int SEVERE_SKIPPED_COUNT = 32;
+
     /** Fewer delayed periods or losses keep a node slow than make it slow. */
     private static final int MIN_CONTINUING_COUNT = 2;
 
@@ -145,17 +148,20 @@ public final class SlownessDetector {
                 (int) Math.min(Integer.MAX_VALUE, Math.max(loop.getMaxDelayMicros(), linkDelays[medianIndex]));
         reportedLossCount = (int) lossCounts[medianIndex];
         boolean isSevere = linkDelays[medianIndex] >= SEVERE_DELAY_MICROS;
+        boolean hasSevereLoss = sortValues(liveLinks, LinkMeter::getSkippedCount)[medianIndex] >= SEVERE_SKIPPED_COUNT;
+        Health minHealth = isSevere || hasSevereLoss ? Health.WARMING_UP : minPeerHealth;
         List<LinkTiming> healthyPeers = heartbeats.stream()
-                .filter(heartbeat -> heartbeat.health().compareTo(isSevere ? Health.WARMING_UP : minPeerHealth) >= 0)
+                .filter(heartbeat -> heartbeat.health().compareTo(minHealth) >= 0)
                 .map(PeerMessage.Heartbeat::timing)
                 .toList();
         // Unless the healthy peers are a majority, commits wait for this node whoever leads.
         return 2 * healthyPeers.size() > peerIds.size() + 1
-                ? compareWithPeers(linkDelays[isSevere ? medianIndex : 0], reportedLossCount, healthyPeers)
+                ? compareWithPeers(linkDelays[isSevere ? medianIndex : 0], reportedLossCount, hasSevereLoss, healthyPeers)
                 : null;
     }
 
-    private @Nullable String compareWithPeers(long linkDelayMicros, long lossCount, List<LinkTiming> peers) {
+    private @Nullable String compareWithPeers(
+            long linkDelayMicros, long lossCount, boolean hasSevereLoss, List<LinkTiming> peers) {
         long peerDelayMicros = sortValues(peers, LinkTiming::delayMicros)[peers.size() / 2];
         long peerLossCount = sortValues(peers, LinkTiming::lossCount)[peers.size() / 2];
         meanPeerDelayMicros += (peerDelayMicros - meanPeerDelayMicros) / 8;
@@ -175,7 +181,7 @@ public final class SlownessDetector {
                             + peerDelayMicros / 1000
                             + " ms";
         }
-        return Math.max(peerDelayMicros, meanPeerDelayMicros) < MAX_PEER_DELAY_FOR_LOSS_MICROS
+        return (hasSevereLoss || Math.max(peerDelayMicros, meanPeerDelayMicros) < MAX_PEER_DELAY_FOR_LOSS_MICROS)
                         && lossCount >= 4 * peerLossCount + (problem == null ? MIN_LOSS_COUNT : MIN_CONTINUING_COUNT)
                 ? PROBLEM_PREFIX + "its median link had " + lossCount + " losses in 64 heartbeats"
                 : null;
