@@ -6,6 +6,7 @@ import io.fencelog.api.Routing;
 import io.fencelog.api.TimeoutPolicy;
 import io.fencelog.client.core.ClientOptions;
 import io.fencelog.protocol.Health;
+import io.fencelog.protocol.PeerMessage;
 import io.fencelog.protocol.Setting;
 import io.fencelog.replica.core.ReplicaMetrics;
 import java.util.ArrayDeque;
@@ -215,6 +216,22 @@ class ImpairedNodeScenarioTest extends Scenario {
         events.runFor(4000);
 
         assertThat(countLeaderChanges()).isEqualTo(initialLeaderChangeCount);
+    }
+
+    @Test
+    void nodeThatDropsMostHeartbeatsLosesItsLeadersWhileAPeerWarmsUp() {
+        crashNodes(List.of(3, 5));
+        startNodes(List.of(3));
+        events.runFor(1000);
+        assertThat(isNode1Leading()).isTrue();
+
+        network.dropPackets(packet -> packet.receiverId() == 1
+                && packet.message() instanceof PeerMessage.Heartbeat heartbeat
+                && heartbeat.timing().sequence() % 4 != 0);
+        events.runFor(2500);
+
+        assertThat(getStatus(3).health()).isEqualTo(Health.WARMING_UP);
+        assertThat(isNode1Leading()).isFalse();
     }
 
     private boolean isNode1Leading() {

@@ -156,7 +156,8 @@ public final class SlownessDetector {
                 .toList();
         // Unless the healthy peers are a majority, commits wait for this node whoever leads.
         return 2 * healthyPeers.size() > peerIds.size() + 1
-                ? compareWithPeers(linkDelays[isSevere ? medianIndex : 0], reportedLossCount, hasSevereLoss, healthyPeers)
+                ? compareWithPeers(
+                        linkDelays[isSevere ? medianIndex : 0], reportedLossCount, hasSevereLoss, healthyPeers)
                 : null;
     }
 
