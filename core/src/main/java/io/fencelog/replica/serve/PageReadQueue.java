@@ -44,7 +44,12 @@ final class PageReadQueue {
 
     /** As {@link RecordReader#readRecords}, but may answer {@code UNAVAILABLE} without reading. */
     void readRecords(Request.ReadRecords read, Consumer<Reply> callback) {
-        addRead(onReply -> reader.readRecords(read, onReply), callback);
+        Reply cached = reader.findCachedRecord(read);
+        if (cached == null) {
+            addRead(onReply -> reader.readRecords(read, onReply), callback);
+        } else {
+            callback.accept(cached);
+        }
     }
 
     void expireReads() {

@@ -81,6 +81,12 @@ final class RecentRecords {
         return !entries.isEmpty() && offset >= entries.getFirstOffset(entries.getStartPosition()) && offset < endOffset;
     }
 
+    /** Returns the entry that holds {@code offset}, or null if it is not cached. */
+    @Nullable
+    AppliedEntry findEntry(long offset) {
+        return containsOffset(offset) ? entries.getEntry(entries.findPosition(offset)) : null;
+    }
+
     /** Passes the entries from the one that holds {@code offset} on, if that is cached, until {@code visitor} returns false. */
     void visitEntries(long offset, Predicate<AppliedEntry> visitor) {
         if (!containsOffset(offset)) {

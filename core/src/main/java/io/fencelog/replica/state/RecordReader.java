@@ -36,6 +36,9 @@ public final class RecordReader {
     /** All shards share one reader thread. Further pages wait here, so that verdict lookups do not wait behind them. */
     public static final int MAX_ACTIVE_PAGE_READS = 2;
 
+    /** The event loop decompresses and scans an entry of up to this size for one of its records. */
+    static final int MAX_DECODED_ENTRY_BYTES = 16 << 10;
+
     private final ShardState state;
     private final ShardStore store;
     private final RecentRecords recent;
@@ -109,7 +112,27 @@ public final class RecordReader {
         }
     }
 
-    /** Answers with a {@link RecordSelection.Page}. It always uses the store, so that the event loop decodes no entry. */
+    /**
+     * Returns the answer of {@link #readRecords} if {@code read} selects one record of a small cached entry, and otherwise null. That saves a
+     * lookup two hand-offs and the read of a block. See journal/low-load-latency.md.
+     */
+    public @Nullable Reply findCachedRecord(Request.ReadRecords read) {
+        if (read.maxRecords() != 1) {
+            return null;
+        }
+        RecordSelection selection = new RecordSelection(state.getShard(), read);
+        long offset = selection.getNextOffset();
+        AppliedEntry entry =
+                state.getAbandonedRecords().findNextOffset(offset) > offset ? null : recent.findEntry(offset);
+        if (entry == null || EntryCompression.getOriginalLength(entry.entry()) > MAX_DECODED_ENTRY_BYTES) {
+            return null;
+        }
+        selection.addEntries(List.of(entry), state.getTrimOffset());
+        return new RecordSelection.Page(state.getLostGeneration(), state.getTrimOffset(), selection.getRecords())
+                .encode();
+    }
+
+    /** Answers with a {@link RecordSelection.Page} from the store, so that the event loop decodes no entry. */
     public void readRecords(Request.ReadRecords read, Consumer<Reply> callback) {
         long generation = state.getLostGeneration();
         long trimOffset = state.getTrimOffset();

@@ -174,6 +174,10 @@ public final class ShardState {
                 : sessions.getSettledThrough(session);
     }
 
+    int getShard() {
+        return shard;
+    }
+
     /** Returns the highest generation of the cluster that this shard has logged. */
     public long getGeneration() {
         return generations.getGeneration();

@@ -4,18 +4,24 @@ import static io.fencelog.replica.state.TestShard.createAppend;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.fencelog.api.ErrorCode;
+import io.fencelog.api.RecordLink;
 import io.fencelog.protocol.AppliedEntry;
 import io.fencelog.protocol.Command;
+import io.fencelog.protocol.LinkedRecord;
 import io.fencelog.protocol.RecordBatch;
+import io.fencelog.protocol.RecordSelection;
 import io.fencelog.protocol.Reply;
+import io.fencelog.protocol.Request;
 import io.fencelog.protocol.SessionId;
 import io.fencelog.storage.segment.HistoryGap;
 import io.fencelog.storage.segment.SequenceRows;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,6 +162,26 @@ class RecordReaderTest {
     }
 
     @Test
+    void findsACachedRecordUnlessItIsTrimmed() {
+        shard.apply(new Command.Trim(3));
+
+        assertThat(findCachedRecord(3, 1)).isEqualTo("trimOffset=3 [3 d]");
+        assertThat(findCachedRecord(2, 1)).isEqualTo("trimOffset=3 []");
+    }
+
+    @Test
+    void leavesChainsAndLargeOrEvictedEntriesToTheStore() {
+        shard.apply(createAppend(SESSION, 5, "p".repeat(RecordReader.MAX_DECODED_ENTRY_BYTES)));
+        shard.reader.evictThrough(1);
+
+        assertThat(findCachedRecord(2, 1)).isEqualTo("trimOffset=0 [2 c]");
+        assertThat(findCachedRecord(2, 2)).as("chain").isNull();
+        assertThat(findCachedRecord(1, 1)).as("evicted").isNull();
+        assertThat(findCachedRecord(4, 1)).as("large").isNull();
+        assertThat(findCachedRecord(5, 1)).as("beyond the end").isNull();
+    }
+
+    @Test
     void readsTheStoreOnlyForEvictedEntries() {
         for (long sequence = 5; sequence <= 7000; sequence++) {
             shard.apply(createAppend(SESSION, sequence, "p" + sequence));
@@ -202,6 +228,21 @@ class RecordReaderTest {
     private void discardRecords() {
         shard.reader.evictThrough(shard.lastIndex);
         shard.history.clear();
+    }
+
+    /** Returns the page as its trim offset, and the offset and payload of each record. */
+    private @Nullable String findCachedRecord(long offset, int maxRecords) {
+        Reply reply = shard.reader.findCachedRecord(
+                Request.ReadRecords.of(List.of(offset), RecordLink.PRIMARY, maxRecords, 100));
+        if (reply == null) {
+            return null;
+        }
+        RecordSelection.Page page = RecordSelection.Page.decode(0, reply);
+        return "trimOffset=" + page.trimOffset() + " "
+                + page.records().stream()
+                        .map(LinkedRecord::record)
+                        .map(record -> record.offset() + " " + new String(record.payload(), StandardCharsets.UTF_8))
+                        .toList();
     }
 
     private Reply read(long fromOffset, int maxRecords, int maxBytes) {
