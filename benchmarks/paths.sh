@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # On a new local cluster, prints the capacity and the waits of keyed transfers, one hot account, reads, lookups, Resolves and HTTP.
-# INSTALLATION_DIRECTORY may hold release 0.5.0 or later. Each path takes three phases of SECONDS. See calls/PathCost.java.
+# INSTALLATION_DIRECTORY may hold release 0.5.0 or later. Each path takes four phases of SECONDS. See calls/PathCost.java.
 # Usage: benchmarks/paths.sh [INSTALLATION_DIRECTORY [SECONDS [PATH...]]]
 set -euo pipefail
 benchmarks=$(cd "$(dirname "$0")" && pwd)

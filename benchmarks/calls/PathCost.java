@@ -29,9 +29,9 @@ import org.HdrHistogram.SynchronizedHistogram;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Prints the capacity of each path of a new five-node ledger, and then its waits at a fixed rate. It uses only calls that release 0.5.0
- * has, and inputs unlike those of {@code bench}: sparse account numbers of 16 digits, keys that are no UUIDs, and memos of any length up
- * to 180 bytes. Any wrong answer ends it. {@code benchmarks/paths.sh} runs it.
+ * Prints the capacity of each path of a new five-node ledger, and its waits at a fixed rate: directly after that saturation, and in a
+ * second pass without one. It uses only calls that release 0.5.0 has, and inputs unlike those of {@code bench}: sparse account numbers of
+ * 16 digits, keys that are no UUIDs, and memos of any length up to 180 bytes. Any wrong answer ends it. {@code benchmarks/paths.sh} runs it.
  */
 final class PathCost {
     private static final int NODE_COUNT = 5;
@@ -45,6 +45,9 @@ final class PathCost {
     private static final long FUNDS = 1L << 40;
     private static final long HOT_PAYER = getAccount(0);
     private static final long HOT_PAYEE = 9;
+
+    /** A node polls again about 5 s after its threads have last waited for processors. See journal/low-load-latency.md. */
+    private static final long RECOVERY_NANOS = 7_000_000_000L;
 
     private final List<KeyedLedgerClient> ledgers = new ArrayList<>();
     private final List<HttpPool> pools = new ArrayList<>();
@@ -73,8 +76,13 @@ final class PathCost {
         PathCost benchmark = new PathCost(Integer.parseInt(arguments[0]), Double.parseDouble(arguments[1]));
         Map<String, Path> paths = benchmark.createPaths();
         benchmark.storeHistory();
-        for (String name : arguments.length > 2 ? List.of(arguments).subList(2, arguments.length) : paths.keySet()) {
+        List<String> names = arguments.length > 2 ? List.of(arguments).subList(2, arguments.length) : List.copyOf(paths.keySet());
+        for (String name : names) {
             benchmark.measurePath(name, paths.get(name));
+        }
+        benchmark.measureWaits(paths.get(names.get(0)), RECOVERY_NANOS);
+        for (String name : names) {
+            System.out.printf("%-14s   steady; %s%n", name, benchmark.describeWaits(paths.get(name)));
         }
         checkEqual(LedgerAudit.run(benchmark.transport).join().violations(), List.of());
         System.exit(0);
@@ -134,22 +142,24 @@ final class PathCost {
             }
             rate = count * path.operationCount() * 1e9 / (endNanos - startNanos);
         }
-        Histogram waitMicros = measureWaits(path);
-        System.out.printf(
-                "%-14s %7.0f/s; at %5d/s p50 %5.2f p99 %6.2f ms%n",
-                name,
-                rate,
+        System.out.printf("%-14s %7.0f/s; %s%n", name, rate, describeWaits(path));
+    }
+
+    private String describeWaits(Path path) {
+        Histogram waitMicros = measureWaits(path, phaseNanos);
+        return String.format(
+                "at %5d/s p50 %5.2f p99 %6.2f ms",
                 path.rate() * path.operationCount(),
                 waitMicros.getValueAtPercentile(50) / 1e3,
                 waitMicros.getValueAtPercentile(99) / 1e3);
     }
 
     /** Sends on a fixed schedule, and counts each wait from the scheduled time. */
-    private Histogram measureWaits(Path path) {
+    private Histogram measureWaits(Path path, long durationNanos) {
         Histogram waitMicros = new SynchronizedHistogram(3);
         long startNanos = System.nanoTime();
         long firstIndex = nextIndex;
-        sendCalls(Integer.MAX_VALUE, count -> count < phaseNanos * path.rate() / 1e9, index -> {
+        sendCalls(Integer.MAX_VALUE, count -> count < durationNanos * path.rate() / 1e9, index -> {
             long dueNanos = startNanos + (index - firstIndex) * 1_000_000_000L / path.rate();
             while (System.nanoTime() < dueNanos) {
                 LockSupport.parkNanos(dueNanos - System.nanoTime());
