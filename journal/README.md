@@ -164,6 +164,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The slowest commits at peak](tail-latency.md)
 - [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
 - [HTTP, lookups and hot accounts against 0.5.0](paths-against-0.5.0.md)
+- [Latency at low load](low-load-latency.md)
 - [Scale](scale.md)
 - [Catch-up and restarts on eight cores](eight-cores.md)
 - [Release 0.4.0 on separate machines](separate-machines.md)

@@ -27,7 +27,7 @@ The capacity is that of a closed loop: 4,096 Java calls, 480 lookups or HTTP cal
 
 No capacity is 25% lower, and one account takes more than twice the goal of 100,000 debits or credits per second. **The bold medians are over 25% longer.**
 
-With `-Dfencelog.ioThreads=0`, one run of `d0a45d68` had medians of 0.57 ms for balances, 1.3 for Java lookups and 1.3 for Resolves of new keys. So waking the I/O threads explains about half of the increase at most. The rest is unexplained.
+With `-Dfencelog.ioThreads=0`, one run of `d0a45d68` had medians of 0.57 ms for balances, 1.3 for Java lookups and 1.3 for Resolves of new keys. So waking the I/O threads explains about half of the increase at most. [A later entry](low-load-latency.md) has the causes.
 
 The rows `hot-payer` and `hot-payee` of `benchmarks/targets.py` each committed 100,000 transfers/s of one account, and 25,000 others, on 14 cores of a busy machine. Their p99 was 325 and 107 ms there; no idle machine has run them.
 On those cores, `keys-lookups` did not sustain its 50,000 lookups and Resolves per second beside 25,000 transfers: their p99 was 8.6 s, probably because [they yield to appends](lookup-floods.md).
