@@ -7,7 +7,7 @@ At 2,000 to 20,000 calls/s, [reads and lookups took 1.7 to 3.7 times as long as 
 ## Method
 
 `62b2266b` with [low-load-variants.patch](../experiments/low-load-variants.patch), beside `b744f0d5`, on a virtual machine with 32 cores and five nodes. Variants alternated every 500 ms.
-There were two series, and **the host disturbed both**. It withheld 156 to 605 s of processor time from each run of the first, whose medians were three times as long or more, and which is not used below.
+There were two series, and **the host disturbed both**. It withheld 156 to 605 s of processor time from each run of the first, in which the main job took three times as long. Only the flood of Resolves cites it.
 From the second it withheld 61 s for the paths of 0.5.0, 185 s for those of 0.6.0, 5 s for `peak` and 43 s for `production`. So only variants of one run are comparable, and only large differences count.
 
 ## Where the time goes
@@ -56,7 +56,7 @@ Each variant had seven to nine turns, after 14 s of warm-up. Cells are the media
 | no pacing of entries | 1.15 (1.06 to 1.39) | 3.71 (3.47 to 4.51) |
 | [lazy flushes](../experiments/lazy-flushes.patch) of 250 µs | | 3.61 (3.28 to 4.40) |
 
-That whole run of `peak` had 1.20 ms, where runs of 10 s after 10 s had 1.69. Its seconds had 2.3 to 2.9 ms until the eighth, then 1.3, and 1.1 to 1.2 from the 26th on. So a short run may start to measure before the nodes poll, and ends before they are warm. 1e01aa45 did not run beside it.
+That whole run of `peak` had 1.20 ms, where runs of 10 s after 10 s had 1.69. Its seconds had 2.3 to 2.9 ms from the fifth to the eighth, then 1.2 to 1.5, and 1.1 to 1.2 from the 27th on. So a short run may start to measure before the nodes poll, and ends before they are warm. 1e01aa45 did not run beside it.
 
 ## Beside a flood of old Resolves
 

@@ -171,14 +171,16 @@ class RecordReaderTest {
 
     @Test
     void leavesChainsAndLargeOrEvictedEntriesToTheStore() {
-        shard.apply(createAppend(SESSION, 5, "p".repeat(RecordReader.MAX_DECODED_ENTRY_BYTES)));
+        int largeCount = RecordReader.MAX_DECODED_ENTRY_BYTES / 1024;
+        shard.apply(createAppend(
+                SESSION, 5, Collections.nCopies(largeCount, "p".repeat(1024)).toArray(String[]::new)));
         shard.reader.evictThrough(1);
 
         assertThat(findCachedRecord(2, 1)).isEqualTo("trimOffset=0 [2 c]");
         assertThat(findCachedRecord(2, 2)).as("chain").isNull();
         assertThat(findCachedRecord(1, 1)).as("evicted").isNull();
         assertThat(findCachedRecord(4, 1)).as("large").isNull();
-        assertThat(findCachedRecord(5, 1)).as("beyond the end").isNull();
+        assertThat(findCachedRecord(4 + largeCount, 1)).as("beyond the end").isNull();
     }
 
     @Test
