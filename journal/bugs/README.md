@@ -321,6 +321,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [Pipelined requests stalled status](pipelined-requests-stall-status.md)
 - [Reads of a hot balance took several round trips, and filled their window](hot-balance-reads-fill-their-window.md)
 - [A burst of large messages exhausted a small heap](pair-windows-exhaust-the-heap.md)
+- [A slow disk exhausted a follower's heap](slow-disk-exhausts-follower-heap.md)
 - [The checks of queries stalled writes](query-checks-stall-writes.md)
 - [A query returned another caller's result](reused-query-result.md)
 - [Partly open: three ways in which one caller affected others](shared-resources.md)
@@ -330,6 +331,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Tests
 
+- [The final scan of keys did not wait for the repair of an old hold's key](key-scan-rejects-incomplete-index.md)
 - [Bench reported credits as lost while they were in transit](bench-reads-growing-logs.md)
 - [The check of deletions took an uncommitted entry for a copy](uncommitted-entry-counted-as-copy.md)
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)
