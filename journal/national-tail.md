@@ -51,7 +51,11 @@ The same limits ran on be0355e4, on the machines of [the fourth full run](nation
 | failed balance reads | 191,925 | 99,581 |
 
 **The collapse is gone, and a disk that cannot take the rate still costs transfers.** No leader stepped down after the cut, and the check found no violation. The WAL and the segments alone need 100 MB/s, so the shards of that machine had to refuse a part.
-Some accepted transfers still waited for nearly the whole limit, which is not traced. The two columns are of different machines.
+Some accepted transfers still waited for nearly the whole limit. The two columns are of different machines.
+
+That wait is not traced, but the code suggests its cause. The client accepts every transfer of the first seconds, before an overload differs from a failover, and a shard at a fraction of its rate cannot commit them all within the deadline of 10 s.
+`bench` then repeats each through a second transport, which has its own backlog and limit, and every 100 ms after a refusal. So the oldest transfers compete with new ones for the same disk. No small change bounds that:
+a node cannot tell a repetition from a new key before its lookup, and an earlier limit would refuse the backlog of [every restart](stalled-shards.md#the-client-held-the-backlog).
 
 ## Other loads on those machines
 
