@@ -76,3 +76,22 @@ node regained 8 leaders during the fault before, and none after. The machine was
 The proxy learns the sender and traffic class of each connection from its Hello. A rule selects directed links, and
 delays, drops, holds, stops reading or replays their frames. A close is passed on after the last frame, so a killed node
 is detected at once. A rule ends when the process that added it exits. The proxy logs to `DIR/proxy/server.log`.
+
+## Every scenario at full size before 0.6.0
+
+Each ran on 8 processors of a 32-core machine whose other processors ran builds and clusters. The load average fell from about 130 during the first runs to under 90 during the last, so **a later pass does not by itself show a fix**.
+The builds were 62b2266b and its successors. No run had a wrong answer. Times are the longest write stall with a majority.
+
+| Scenario | First run | Cause | Later runs |
+| --- | --- | --- | --- |
+| `old-disk` | **5,047 ms**, without a class archive | See below | 5,113 ms with 2 million accounts, profiled and without the archive; 2,364 ms with it, on the quieter machine |
+| `paused-leader` | **Size not reached** | [The scenario waited for the wrong signal](flow-control.md#the-tail-of-paused-leader) | 59,992 records at the first attempt; 1,240 ms |
+| `slow-machine` | **3.9% of a shard's transfers refused** | [The busiest shard stayed on the slow node](slow-machine-scenario.md#the-failure-on-8-processors) | One traced run passed before the fix. After it, three in a row had a worst p99 of 244, 202 and 240 ms, and no refusal |
+| `lock-stall` | **Timed out** | The `reconfigure` fault added a node and then drained one, which would have returned replicas to the delayed peer. The cluster refuses that, so the fault now makes both changes at once | One run ended with [an exhausted heap](bugs/slow-disk-exhausts-follower-heap.md) after 105 s of faults. The next reached its sizes sooner, and passed before that fix |
+| `wiped-disk` | 4,513 ms, without a class archive | | |
+| `cards`, `trimmed-verdicts` | 2,970 and 2,494 ms | | |
+| The other eight | 188 to 498 ms | | |
+
+In `old-disk` and `wiped-disk`, only the node that has just restarted has the latest entries, so it wins all 41 elections, and one cold event loop serves every shard while half of the processors idle.
+In the profiled run, that loop computed for 2.7 s: 0.55 s applied the tails, 0.23 indexed them for Resolves, and 0.8 loaded classes and linked calls. The last shard committed 2.3 s after its election.
+**That is not fixed.** Its warm peers count as warming up after their time without a leader, so they get no shard for 5 s. Handing shards to them at once was not built: each transfer needs further iterations of the same cold loop.
