@@ -16,6 +16,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [A failed backup released records that no backup had](failed-backup-releases-records.md)
 - [A full disk refused the backup that would have freed it](full-disk-refuses-backup.md)
 - [A backup that failed with `HISTORY_LOST` left the kept checkpoint](history-lost-keeps-backup-checkpoint.md)
+- [Open: two followers copied more slowly than the clients wrote](followers-fall-behind-in-small-chunks.md)
 - [A killed backup blocked trims](killed-backup-blocks-trims.md)
 - [`backup verify` passed without the newest manifest](newest-manifest-missing.md)
 - [A restored cluster could not be backed up](restored-cluster-backup.md)
