@@ -95,7 +95,12 @@ The growth took 34 s, 66 s and over 75 s. These are single runs under different 
 | Ten processes | 47 s | 0.85 s | 3.7 s; 45,069 transfers refused by the client | 6 to 18% |
 | Two processes of `server --machine`, which receive fewer replicas | 19 s | 164 ms | 599 ms | up to 5% |
 
-The patch lowered the first peak to 736 ms. The longest waits came when the balancing gave two new nodes 18 shards within 4 s, because their shards' preferred nodes were not `normal`. Limit that next. The layout mattered more than any pacing.
+The patch lowered the first peak to 736 ms. The longest waits came when the balancing gave two new nodes 18 shards within 4 s, because their shards' preferred nodes were not `normal`. The layout mattered more than any pacing.
+
+**The patch stays an experiment, and the goal is missed.** In the only layout that ran with and without it, ten processes, it made the growth slower (47 s against 27), and the longest wait no shorter (3.7 s against 3.0).
+The 599 ms have no control: that layout never ran without the patch, and it moves fewer replicas. The patch also changes the balancing of every cluster, since a leader then waits for any live, placed node that is not yet a voter.
+That rule would have to pass the runs with a returning region again. What stands in the way is measured above: ten cold JVMs compile on the processors of the serving nodes, and a node's first leadership stalls its loop for up to 700 ms.
+The shrink at 100,000/s was never measured on an idle machine.
 
 ## Open
 

@@ -144,7 +144,37 @@ probably because preemption also counts as a device read. With evicted files, bo
 | 3 processors, shared with the client, after; three pairs in turn | 109, 147, 179 | 175, 218, 263 | 62%, 67%, 68% |
 
 With spare processors the reads run beside the loop; with none they compete with it. The last row was not profiled, and its first run began with the filters evicted from the page cache.
-The 500 million keys on eight idle processors, and the capacity while filters are first built, were not measured again. That run comes next, with a profile on three processors.
+
+## The release's code with 500 million keys
+
+Commit `0763c47f` ran an aged node and a new one side by side on a virtual machine with 32 cores and one disk. Each had a 1,200 MiB heap, and eight processors that it shared with its client and swapped with the other in each round.
+The page cache could hold the index, and its disk filters were built beforehand, in 68 s.
+
+```sh
+benchmarks/keys/aged /data/aged load 4000000 random
+benchmarks/keys/aged /data/aged measure 150 32 absent,warm,0,3 absent,cold,0,6 random,cold,50000,8 idle
+```
+
+| three rounds | new node | aged node | aged / new |
+| --- | --- | --- | --- |
+| thousand keys per second | 204, 419, 426 | 201, 355, 359 | 98%, 85%, 84% |
+| the same in the warm-up | 212, 311, 364 | 147, 272, 316 | 69%, 87%, 87% |
+| p50 at 50,000/s, ms | 5.2, 0.62, 0.70 | 3.6, 0.76, 0.86 | |
+| p99 | 21, 5.4, 6.8 | 18, 7.3, 7.3 | |
+
+**The ratio is 85%, so the goal of 90% is missed.** The host withheld 146 s of processor time, probably most of it in the first round, whose 98% means nothing. The later changes made both nodes a fifth to a third faster than in the earlier table, on another machine, and left the ratio.
+A new key takes 0.43 µs more of the aged node's wall time. This run was not profiled; in the profile above, the only extra work was that of the readers.
+
+The index by itself then held 525 million keys in 20.7 GB, with the default budget of 150 MiB. This is one run:
+
+| step | page reads per new key | device reads per new key |
+| --- | --- | --- |
+| the first 3 s after opening, warm | 6.5 | 0.08 |
+| the next 6 s, cold, at 53,000 lookups/s | 1.77 | 1.08 |
+| the next 8 s, cold, adding 47,000 keys/s | 1.005 | **0.997** |
+
+So the goal of 1.1 device reads is met. The first rows also searched runs, probably those that the filters did not cover yet, since the background read 370 to 690 bytes per key meanwhile and none afterwards.
+The process ended with 45 MB of heap, and the index with 151 MB in all, against its budget of 157 MB.
 
 ## What stands in the way
 
