@@ -24,6 +24,9 @@ final class ArchivePacer {
     /** With the timeout of the fetch, this ends before a client's attempt does. */
     private static final int MAX_DELAY_MILLIS = 400;
 
+    /** A small record takes about as long to encode as one of this size. */
+    private static final int MIN_RECORD_BYTES = 256;
+
     /** Exceeds the records of a full page, and bounds the burst after a time without readers. */
     private static final int MAX_FREE_RECORDS = 16_384;
 
@@ -57,7 +60,8 @@ final class ArchivePacer {
             if (entry.recordCount() <= freeRecordCount) {
                 freeRecordCount -= entry.recordCount();
             } else {
-                chargedBytes += ArchiveReader.countBytes(entry);
+                chargedBytes +=
+                        Math.max(ArchiveReader.countBytes(entry), (long) MIN_RECORD_BYTES * entry.recordCount());
             }
         }
         allowancesByShard.put(shard, new Allowance(endOffset, freeRecordCount));

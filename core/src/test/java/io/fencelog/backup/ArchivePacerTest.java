@@ -15,18 +15,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchivePacerTest {
-    private static final int BYTES_PER_SECOND = 8_000_000;
+    private static final int BYTES_PER_SECOND = 7_680_000;
     private static final int ENTRY_RECORDS = 10;
-    private static final int RECORD_BYTES = 200;
-    private static final int RECORDS_PER_SECOND = BYTES_PER_SECOND / RECORD_BYTES;
+    private static final int MIN_RECORD_BYTES = 256;
+    private static final int RECORDS_PER_SECOND = BYTES_PER_SECOND / MIN_RECORD_BYTES;
     private static final int DURATION_SECONDS = 10;
-    private static final LogEntry ENTRY =
-            new LogEntry(1, 1, LogEntry.Kind.COMMANDS, new byte[ENTRY_RECORDS * RECORD_BYTES]);
 
     private record Timer(long dueMillis, Runnable task) {}
 
     private final Queue<Timer> timers = new PriorityQueue<>(Comparator.comparingLong(Timer::dueMillis));
     private long nowMillis;
+    private int recordBytes = 64;
     private final ArchivePacer pacer =
             new ArchivePacer(BYTES_PER_SECOND, millis -> task -> timers.add(new Timer(nowMillis + millis, task)));
 
@@ -68,6 +67,17 @@ class ArchivePacerTest {
     }
 
     @Test
+    void chargesLargeRecordsByTheirSize() {
+        recordBytes = 10 * MIN_RECORD_BYTES;
+        Reader reader = new Reader(0, 0);
+
+        runTimers();
+
+        assertThat(reader.offset * recordBytes / DURATION_SECONDS)
+                .isBetween(BYTES_PER_SECOND * 9L / 10, (long) BYTES_PER_SECOND);
+    }
+
+    @Test
     void readerGainsOnAShardThatGrowsFasterThanTheRate() {
         long growthPerSecond = 3L * RECORDS_PER_SECOND;
         Reader reader = new Reader(0, growthPerSecond);
@@ -95,10 +105,11 @@ class ArchivePacerTest {
         }
     }
 
-    private static Archive.Page createPage(long firstOffset, int entryCount) {
+    private Archive.Page createPage(long firstOffset, int entryCount) {
+        LogEntry entry = new LogEntry(1, 1, LogEntry.Kind.COMMANDS, new byte[ENTRY_RECORDS * recordBytes]);
         List<AppliedEntry> entries = IntStream.range(0, entryCount)
                 .mapToObj(index ->
-                        new AppliedEntry(ENTRY, firstOffset + (long) index * ENTRY_RECORDS, ENTRY_RECORDS, new byte[0]))
+                        new AppliedEntry(entry, firstOffset + (long) index * ENTRY_RECORDS, ENTRY_RECORDS, new byte[0]))
                 .toList();
         return new Archive.Page(0, entries, firstOffset + (long) entryCount * ENTRY_RECORDS);
     }
