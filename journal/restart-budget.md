@@ -97,6 +97,7 @@ Two builds in between then ran `sessions-restart` side by side on those two sets
 | Commits in second 21, thousands | 37, 38, 62 | 42, 17, 65 |
 
 **That suggests a cause after cd3b9e24, possibly among this entry's changes.** It is no proof: the machine and the neighbouring cluster differed, and cd3b9e24 exceeded 5 s here and in the two runs at the top.
+[A later entry](restart-regression.md) found the main cause in the client, and restored C1's default thresholds.
 
 ## Other rows at full size
 

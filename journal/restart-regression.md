@@ -55,3 +55,36 @@ That held most stalls near 6 s, so the table has the time at which the last lead
 | A later first snapshot | No gain |
 | A slow start of the budgets | Promising, but it limits every start, and four runs do not establish the gain |
 | The serial collector | Promising too. Its pauses with a heap of 1,200 MiB were not measured, and it would help only local clusters |
+
+## Results
+
+**The regression of the overloads is gone, but one run of twelve still exceeded 5 s, and the goal of 2.5 s is missed.** 4085a06d has the client's fix, the followers' slice and the default thresholds.
+It ran at full size on processors 0-7 and 16-23 of an otherwise idle virtual machine with 32 AMD EPYC cores, two clusters at a time. The host withheld under 0.4 s per run, and the checker found no other violation.
+The earlier builds ran in the same layout, but on another machine, and did not alternate with this one. The client's fix was not timed alone.
+
+| Workload | Longest stall of each run, s | 3ae2f8cb | 0.5.0 |
+| --- | --- | --- | --- |
+| `sessions-restart` | 4.06, 4.15, 4.30 | **6.21, 6.70, 5.30** | 4.48, 4.86, 4.89 |
+| `keys-restart` | 3.60, 3.39, 4.39 | 4.83, **5.48**, 4.71 | 3.92, 4.78, 4.52 |
+| `chaos random --seed 9102` | 4.67, 4.59, 4.81 | | |
+| `chaos random --seed 273157385` | 4.24, **5.40**, 4.15 | | |
+
+The failed run's logs were not kept, so it is not traced. With f97b9a7c and three clusters side by side, [five of six runs of these seeds had failed](restart-budget.md#results).
+Latency at a steady load was not measured again.
+
+| Phase of `sessions-restart`, in three runs | Last node or shard, s |
+| --- | --- |
+| The WAL is read | 1.2 to 1.4 |
+| Snapshots and replay | 1.8 to 2.2 |
+| Election | 2.8 to 3.1 |
+| First commit | 4.1 to 4.3 |
+
+In the first 4 s, the event loops took 6.6 to 7.5 processor seconds, C1 6.9 to 7.3, the loaders 1.6 to 2.5, and `bench` 6 to 7.
+
+## What stands in the way
+
+- **Cold code.** The profile of the loops is flat, and each step from the election to the first reply takes 0.2 to 0.4 s.
+- **Lagging voters.** In one traced run of seed 9102, two nodes each copied and applied about 55 MB for 2 s, while a third was wiped. Both copy all shards at once, although each shard needs only one of them.
+- **Page faults.** A node allocates about 500 MB in its first 6 s, nearly all in untouched memory. Allocating arrays in interpreted code took 1.7 processor seconds in five nodes.
+
+`large-restart` and the longest wait of `fleet-kill` were not examined.
