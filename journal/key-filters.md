@@ -162,7 +162,7 @@ benchmarks/keys/aged /data/aged measure 150 32 absent,warm,0,3 absent,cold,0,6 r
 | p50 at 50,000/s, ms | 5.2, 0.62, 0.70 | 3.6, 0.76, 0.86 | |
 | p99 | 21, 5.4, 6.8 | 18, 7.3, 7.3 | |
 
-**The ratio is 85%, so the goal of 90% is missed.** The host withheld 146 s of processor time, probably most of it in the first round, whose 98% means nothing. The later changes made both nodes a fifth to a third faster than in the earlier table, on another machine, and left the ratio.
+**The ratio is 85%, so the goal of 90% is missed.** The host withheld 146 s of processor time, probably most of it in the first round, whose 98% means nothing. Both nodes are about a quarter faster than in the earlier table, which is of another machine, and the ratio is about the same.
 A new key takes 0.43 µs more of the aged node's wall time. This run was not profiled; in the profile above, the only extra work was that of the readers.
 
 The index by itself then held 525 million keys in 20.7 GB, with the default budget of 150 MiB. This is one run:

@@ -61,6 +61,7 @@ Without a key retention, nothing is renewed, and a shard gains one key file for 
 | 30 minutes at 2,000/s, 4 shards, UUIDv7 keys | 392, 365, 330 MiB | 86, 84, 84 MiB | The archive verified, all 6,503,626 records read back from offset 0, and the restored cluster passed the audit. `bench` failed, see below |
 | 12 minutes at 3,500/s, 2 shards, random keys with `createdAtMillis` | 261, 252, 289 MiB | 90, 89, 93 MiB | No violation. The archive verified, all 3,980,353 records read back, and the restored cluster passed the audit. One shard started a new chain of keys, with 24 MB, and a prune deleted its first |
 | 30 minutes at 3,000/s, 2 shards, random keys with `createdAtMillis`; 24 kills of a node | 265, 280, 283 MiB | 92, 90, 89 MiB | No violation. The archive verified, all 8,301,986 records read back, and the restored cluster passed the audit |
+| 15 minutes at 2,000/s, as the last, with the first version of [paced reads](archived-reads.md#commits-beside-such-reads) | 241, 247, 248 MiB | 79, 81, 81 MiB | No violation. The archive verified, all 2,901,995 records read back, and the restored cluster passed the audit |
 
 The first run's `bench` repeated keys after their retention, retried the resulting `KEY_EXPIRED` for good, and reported five violations of write availability; the three that it printed were after the load had ended. It now repeats only young keys. The keys of that run stayed below the 64 MiB that start a new chain.
 
