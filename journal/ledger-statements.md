@@ -83,7 +83,7 @@ On the idle machine, one run of `d0a45d68` then had a p50 of 6.0 ms, **a p99 of 
 The cause of that tail is unknown. Two suspects are code that 600 statements of warm-up leave uncompiled, and the scrubs and file closes that share the reader thread.
 
 On a saturated machine, the medians of the three steps were 6.5 ms for the query, 6.7 for the chain and 13 for the keys, as if each cost only its rounds.
-[records-without-round.patch](../experiments/records-without-round.patch) therefore drops the round of the keys, and of the record in a lookup. Its tests pass. It is not applied, because no idle machine has timed it,
+[records-without-round.patch](../experiments/records-without-round.patch) therefore drops the round of the keys, and of the record in a lookup. Its tests pass. It is not applied, because it [showed no gain](low-load-latency.md#where-the-time-goes) for lookups,
 and it makes an exception to the promise that a node without a majority refuses every read.
 
 ## Capacity with and without links
