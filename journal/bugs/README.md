@@ -246,7 +246,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 - [A comparison of results waited 2 s for a donor that had failed](comparison-waits-for-failed-donor.md)
 - [A leader that lost 90% of its input kept its shards](lossy-leader-keeps-its-shards.md)
-- [Open: a shard of the chaos mix committed nothing for 5 s](chaos-stall-after-election.md)
+- [Open: a restarted node waits for the tail of a slow former leader](chaos-stall-after-election.md)
 - [A stale round trip lengthened the timeouts for a node that had failed](stale-round-trip-delays-snapshot.md)
 - [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)
