@@ -164,6 +164,7 @@ With a region down, a surviving machine spent about 2.1 of its 8 cores in user c
 
 **Questions.** Does the release meet the waits again, on another set of machines? And with its 200 million accounts at two thirds of that rate, what do the return of a killed machine and a restart of all machines cost when each has its own processors and disk?
 One machine cannot tell: there, five nodes share a disk, and both faults stalled writes for about 6 s.
+After the run, a third question: is its longer tail due to the code or to the machines? Only both builds on the same machines can tell.
 
 ## What remains
 
