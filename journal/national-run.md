@@ -166,8 +166,83 @@ With a region down, a surviving machine spent about 2.1 of its 8 cores in user c
 One machine cannot tell: there, five nodes share a disk, and both faults stalled writes for about 6 s.
 After the run, a third question: is its longer tail due to the code or to the machines? Only both builds on the same machines can tell.
 
+The method was that of the fourth run, on 59113b56 and new machines, none of which was replaced. The region was cut off from second 162 to second 462.
+**This is one run. It held the rate, and missed the goals for the waits.** The check found no violation in 209 million operations, and none was unsettled.
+
+| | p50 ms | p99 ms | p99.9 ms | Maximum | Credit lag p99 | Refused by the client |
+| --- | --- | --- | --- | --- | --- | --- |
+| the goal | | 150 | 250 | 2,000 | 400 | 0 |
+| **the whole run**, 299,985/s | 60 | **234** | **1,055** | **2,628** | **521** | 5,702 |
+| three regions | 57 | 99 | 118 | 232 | 187 | 0 |
+| the 12 s around the cut | 63 | 125 | 144 | 706 | 229 | 0 |
+| two regions | 63 | 118 | 143 | 2,628 | 217 | 5,702 |
+| the 43 s after the return | 63 | 235 | 336 | 864 | 434 | 0 |
+| afterwards | 58 | 95 | 117 | 517 | 185 | 0 |
+
+No shard's writes stopped for more than 996 ms. The worst shard had a p99 of 745 ms. The mean wait of 68 ms is 2.1 times the limit of 33.
+
+| Stage | Limit | Mean ms | p99 ms |
+| --- | --- | --- | --- |
+| generator | 0 | 0.1 | 1.0 |
+| client | 0 | 4.2 | 8.5 |
+| network between client and node | 13 | 18.8 | |
+| admission queue | 0 | 1.0 | 10.7 |
+| proposal | 0 | 2.2 | 8.9 |
+| replication | 20 | 33.4 | 126 |
+| confirmation | 0 | 8.5 | 46 |
+
+| Share of a loop's time | Median node | 90% of the nodes | Highest |
+| --- | --- | --- | --- |
+| computing | 52% | 59% | 65% |
+| sending | 2% | 3% | 3% |
+| waiting for a processor | 12% | 20% | 21% |
+| waiting for input | 30% | 67% | 68% |
+| an fsync is in progress | 30% | 35% | 36% |
+
+**Why the last were last.** 124 of the 660 seconds had a p99 over 150 ms, and 20 over 400. A probe on each machine timed an fsync of its own ten times a second, and read the time that the host withheld.
+
+| Seconds | Highest p99 ms | Beside it |
+| --- | --- | --- |
+| 162 | 497 | the cut |
+| 193; 248 to 252; 283 to 285; 438 | 1,085; 2,103; 1,696; 414 | fsyncs of 991, 683, 1,021 and 194 ms on a needed machine. In the second stall, its disk completed 120 to 280 writes a second instead of about 3,500 |
+| 338 to 340 | 1,119 | a needed machine lost 40 to 55% of its processor time |
+| 475 to 481 | 733 | another lost 36 to 48%, while the region caught up |
+
+Three of the four disk stalls were on one machine, and four of the six needed machines had no fsync over 300 ms under the same load. So the host is the likely cause. Deletions of segments were not ruled out as a trigger.
+
+### The code or the machines
+
+be0355e4 and the release then alternated on those machines, each on a new cluster with 12 million accounts and one region killed, for 60 timed seconds.
+**Only the first run had the intended 300,000/s.** In the others, my script left one generator too little time to prepare, so they ran at 200,000/s. Cells are those of the two remaining generators.
+
+| Order | Build | p50 ms | p99 ms | p99.9 ms | Most time withheld from a server; slowest fsync |
+| --- | --- | --- | --- | --- | --- |
+| 1, at 300,000/s | be0355e4 | 63 | 114 | 176 | 8%; 70 ms |
+| 2 | release | 55, 61 | 85, 96 | 117, 123 | 21%; 125 ms |
+| 3 | release | 53, 60 | 86, 95 | 113, 124 | 20%; 57 ms |
+| 4 | be0355e4 | 56, 64 | 99, 106 | 137, 146 | 20%; 115 ms |
+| 5 | be0355e4 | 58, 63 | 116, 128 | 189, 201 | 20%; 39 ms |
+| 6 | release | 59, 62 | 131, 136 | 304, 314 | 35%; 302 ms |
+
+The earlier build's first row is close to the release's median second with two regions, and at the lower rate the ranges overlap. So these runs show no regression, though they are too few to exclude a small one.
+
+### A kill and a restart at two thirds of the rate
+
+This is one run at 200,000/s, on the data of the run above, with all three regions up. A machine was killed at second 50 and started at 65. All nine were killed at second 130, and started at once.
+No answer was wrong in 38 million operations. **The restart broke the limit of 5 s.**
+
+| Fault | Result |
+| --- | --- |
+| the kill of one machine | The longest wait was 439 ms, and the next second was normal |
+| its return | Its nodes started in 8 s, and got leaders 19 s later. Waits then reached 1.5 s for 3 s, while another machine also lost up to 58% of its processor time. Nothing was refused |
+| the restart of all | Nothing committed for about 6 s, and five shards exceeded the checker's limit, with up to 6.1 s. The clients refused 764,000 transfers, and the longest wait was 11 s. The median shard's backlog lasted until second 139.5, and the last until 143.2 |
+
+A node took 3.4 to 7.5 s to start, with a median of 4.5. The slowest machine needed another 1.3 s for its JVM. A machine holds 111 million accounts. The two machines that I examined read 1.6 and 1.8 GB, and their processors were over 95% busy for 5 and 2 s.
+So loading the snapshots and replaying the log take most of the time. What remains to try is a state that is mapped instead of loaded, which changes the snapshot's format.
+
 ## What remains
 
-- **The margin depends on the machines.** With a region down, the slowest of six machines sets the tail, and p99.9 has 46 ms to spare. The quiet hosts and the new code were not separated: the two builds never ran on the same machines.
+- **The target is met only on quiet machines**: in one of the two runs of the finished design. With a region down, the slowest of six machines sets the tail, and one stall of a second in eleven minutes nearly uses up p99.9.
+Only a spare replica removes that dependence. Five replicas in three regions leave none for a shard that had two in the lost region.
 - The network adds about 5 ms to each round trip under this load, at 80,000 to 96,000 TCP segments/s per server.
 - The check is a sample: it compares every outcome and the audit, but only 19,998 balances, and reads no log.
