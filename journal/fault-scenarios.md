@@ -95,3 +95,6 @@ The builds were 62b2266b and its successors. No run had a wrong answer. Times ar
 In `old-disk` and `wiped-disk`, only the node that has just restarted has the latest entries, so it wins all 41 elections, and one cold event loop serves every shard while half of the processors idle.
 In the profiled run, that loop computed for 2.7 s: 0.55 s applied the tails, 0.23 indexed them for Resolves, and 0.8 loaded classes and linked calls. The last shard committed 2.3 s after its election.
 **That is not fixed.** Its warm peers count as warming up after their time without a leader, so they get no shard for 5 s. Handing shards to them at once was not built: each transfer needs further iterations of the same cold loop.
+
+On 59113b56, all 15 scenarios passed one run each, on 8 processors and with the class archive. The longest stalls were 3,275 ms in `trimmed-verdicts`, 3,056 in `wiped-disk`, 2,663 in `cards` and 2,210 in `old-disk`.
+`paused-leader` reached 60,952 records at its first attempt, and `slow-machine` had a worst p99 of 105 ms.
