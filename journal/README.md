@@ -52,6 +52,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Restart time](restart.md)
 - [The cost of a restart, with the optimizing compiler](restart-cost.md)
 - [The processor budget of a restart](restart-budget.md)
+- [The restart that took 6 s](restart-regression.md)
 - [Catch-up: snapshot first, then gaps](catch-up.md)
 - [One chunk transfer](chunk-transfer.md)
 - [What a snapshot install may discard](snapshot-install.md)
@@ -164,6 +165,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The slowest commits at peak](tail-latency.md)
 - [Reads, Resolves, subscribers and HTTP beside peak writes](other-paths.md)
 - [HTTP, lookups and hot accounts against 0.5.0](paths-against-0.5.0.md)
+- [Latency at low load](low-load-latency.md)
 - [Scale](scale.md)
 - [Catch-up and restarts on eight cores](eight-cores.md)
 - [Release 0.4.0 on separate machines](separate-machines.md)

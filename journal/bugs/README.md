@@ -16,6 +16,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [A failed backup released records that no backup had](failed-backup-releases-records.md)
 - [A full disk refused the backup that would have freed it](full-disk-refuses-backup.md)
 - [A backup that failed with `HISTORY_LOST` left the kept checkpoint](history-lost-keeps-backup-checkpoint.md)
+- [Open: two followers copied more slowly than the clients wrote](followers-fall-behind-in-small-chunks.md)
 - [A killed backup blocked trims](killed-backup-blocks-trims.md)
 - [`backup verify` passed without the newest manifest](newest-manifest-missing.md)
 - [A restored cluster could not be backed up](restored-cluster-backup.md)
@@ -244,6 +245,8 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 ## Restarts, catch-up and slow links
 
 - [A comparison of results waited 2 s for a donor that had failed](comparison-waits-for-failed-donor.md)
+- [A leader that lost 90% of its input kept its shards](lossy-leader-keeps-its-shards.md)
+- [Open: a restarted node waits for the tail of a slow former leader](chaos-stall-after-election.md)
 - [A stale round trip lengthened the timeouts for a node that had failed](stale-round-trip-delays-snapshot.md)
 - [A member with a hung disk stalled a replica that had a tail from 0.4.0](hung-member-blocks-digest-survey.md)
 - [Black-holed connections timed out one after another](black-holed-connections.md)
@@ -321,6 +324,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [Pipelined requests stalled status](pipelined-requests-stall-status.md)
 - [Reads of a hot balance took several round trips, and filled their window](hot-balance-reads-fill-their-window.md)
 - [A burst of large messages exhausted a small heap](pair-windows-exhaust-the-heap.md)
+- [A slow disk exhausted a follower's heap](slow-disk-exhausts-follower-heap.md)
 - [The checks of queries stalled writes](query-checks-stall-writes.md)
 - [A query returned another caller's result](reused-query-result.md)
 - [Partly open: three ways in which one caller affected others](shared-resources.md)
@@ -330,6 +334,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 
 ## Tests
 
+- [The final scan of keys did not wait for the repair of an old hold's key](key-scan-rejects-incomplete-index.md)
 - [Bench reported credits as lost while they were in transit](bench-reads-growing-logs.md)
 - [The check of deletions took an uncommitted entry for a copy](uncommitted-entry-counted-as-copy.md)
 - [Two checkers excused exceeded time limits](lenient-time-limits.md)

@@ -1,6 +1,7 @@
 """One function per promise. Each yields a description of every violation."""
 
 from base64 import b64decode
+from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from itertools import pairwise
@@ -9,7 +10,7 @@ from .analysis import Analysis
 from .history import NO_REPLY, Call, PaymentKey, RequestId
 from .key_checks import check_key_expiry, check_key_lookups, check_key_verdicts, check_keys_applied_once
 from .ledger import FIRST_STREAM_EPOCH, SHARD_COUNT, get_balance_key, get_shard
-from .ledger_checks import check_credit_origins, check_ledger
+from .ledger_checks import check_audits, check_credit_origins, check_idle_expiry, check_ledger
 from .operations import decode_result, encode_payload, is_credit
 from .restore_checks import check_reopened_keys, check_restored_ledger, check_restored_records, check_restored_verdicts
 from .statement_checks import check_feed, check_statements, find_statement_length
@@ -18,7 +19,7 @@ Check = Callable[[Analysis], Iterator[str]]
 
 MAX_WRITE_GAP_SECONDS = 5
 MAX_STATUS_SECONDS = 1
-READ_KINDS = ("balance", "records", "statement")
+READ_KINDS = ("balance", "records", "long_poll", "statement", "feed", "audit")
 DOCUMENTED_ERRORS = {
     "admin": [(428, "CONDITION_REQUIRED")],
     "altered_write": [(409, "PAYLOAD_MISMATCH")],
@@ -150,7 +151,7 @@ def _find_observed_shard(call: Call) -> int | None:
         return None
     if call.kind == "balance" or (call.kind == "statement" and "before" not in call.request):
         return get_shard(call.request["account"])
-    if call.kind == "records":
+    if call.kind in ("records", "long_poll"):
         return int(call.request["shard"])
     return (
         RequestId.parse(call.request_id).shard if call.kind in ("write", "resolve") and "offset" in call.reply else None
@@ -161,7 +162,7 @@ def _find_read_length(analysis: Analysis, read: Call, shard: int, min_length: in
     if read.is_keyed:
         record = analysis.find_record(read)
         return min_length if record is None or record["offset"] >= min_length else None
-    if read.kind == "records":
+    if read.kind in ("records", "long_poll"):
         return int(read.reply["endOffset"]) if read.reply["endOffset"] >= min_length else None
     if read.kind == "statement":
         return find_statement_length(analysis, read, min_length)
@@ -244,19 +245,20 @@ def check_archived_reads(analysis: Analysis) -> Iterator[str]:
 def check_delayed_changes(analysis: Analysis) -> Iterator[str]:
     """A checkpoint or setting keeps its acknowledged value until the next change is sent.
 
-    One thread makes all calls for a name, so their order in the history is their order in time.
+    One thread makes all changes of a name, so their order in the history is their order in time.
     """
-    expected_values: dict[str, int | None] = {}
+    changes_by_name = defaultdict(list)
     for call in analysis.history.calls:
         if call.kind == "change":
-            expected_values.pop(call.request["name"], None)
-            if call.status == 200:
-                expected_values[call.request["name"]] = call.request.get("value", call.request.get("offset"))
-        elif call.kind in ("checkpoint", "settings") and call.status == 200:
-            values = call.reply if call.kind == "settings" else {call.request["name"]: call.reply.get("offset")}
-            for name in values.keys() & expected_values.keys():
-                if values[name] != expected_values[name]:
-                    yield f"expected {name}={expected_values[name]} in {call}"
+            changes_by_name[call.request["name"]].append(call)
+    for read in [*analysis.history.select_successes("checkpoint"), *analysis.history.select_successes("settings")]:
+        values = read.reply if read.kind == "settings" else {read.request["name"]: read.reply.get("offset")}
+        for name in values.keys() & changes_by_name.keys():
+            sent_count = bisect_left(changes_by_name[name], read.end, key=lambda change: change.start)
+            change = changes_by_name[name][sent_count - 1]
+            expected_value = change.request.get("value", change.request.get("offset"))
+            if sent_count > 0 and change.status == 200 and change.end <= read.start and values[name] != expected_value:
+                yield f"expected {name}={expected_value} in {read}"
 
 
 def check_write_availability(analysis: Analysis) -> Iterator[str]:
@@ -269,7 +271,8 @@ def check_write_availability(analysis: Analysis) -> Iterator[str]:
     boundaries = [time for outage in outages for time in (outage.start, outage.end)]
     for load in analysis.history.select_intervals("load"):
         for shard in range(SHARD_COUNT):
-            for start, end in pairwise(sorted([load.start, load.end, *boundaries, *commit_times[shard]])):
+            times = [time for time in (*boundaries, *commit_times[shard]) if time < load.end]
+            for start, end in pairwise(sorted([load.start, load.end, *times])):
                 if end - start > MAX_WRITE_GAP_SECONDS and not any(
                     outage.start <= start < outage.end for outage in outages
                 ):
@@ -285,7 +288,7 @@ def check_status_latency(analysis: Analysis) -> Iterator[str]:
             yield f"node={call.node}: status={call.status} after {call.end - call.start:.2f} s, start={call.start}"
 
 
-TIMING_CHECKS: list[Check] = [check_write_availability, check_status_latency]
+TIMING_CHECKS: list[Check] = [check_write_availability, check_status_latency, check_idle_expiry]
 CHECKS: list[Check] = [
     check_durability,
     check_final_verdicts,
@@ -295,6 +298,7 @@ CHECKS: list[Check] = [
     check_payments,
     check_ledger,
     check_credit_origins,
+    check_audits,
     check_keys_applied_once,
     check_key_verdicts,
     check_key_lookups,

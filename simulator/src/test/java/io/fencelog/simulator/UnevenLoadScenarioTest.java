@@ -106,6 +106,21 @@ class UnevenLoadScenarioTest extends LoadScenario {
         checkNoLeaderMoves(15_000);
     }
 
+    /** No node has led this shard without a backlog. */
+    @Test
+    void overloadedShardLeavesANodeThatHasBecomeSlow() {
+        startLoad(Routing.LEADER, 0);
+        int shard = getLedShards(1).get(0);
+        load.setRate(shard, 700);
+        checkNoLeaderMoves(2000);
+
+        cluster.getNode(1).slowdownFactor = 2;
+        events.runFor(3000);
+
+        assertThat(getLedShards(1)).doesNotContain(shard);
+        checkNoLeaderMoves(3000);
+    }
+
     @Test
     void shardThatNoNodeCanLeadStaysAlone() {
         startLoad(Routing.LEADER, 30);
