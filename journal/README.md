@@ -156,7 +156,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [What sets the tail of the national workload](national-tail.md)
 - [Three times the machines](many-machines.md)
 - [Where the time goes in 0.5.0, and how bench measures it](time-breakdown.md)
-- [Where the time goes in 0.6.0](time-breakdown-0.6.0.md)
+- [Where the time goes in development builds of 0.6.0](time-breakdown-0.6.0.md)
+- [0.6.0 against 0.5.0 and the first version, and its goals](release-0.6.0.md)
 - [Keeping the generator out of the measurement](generator-overhead.md)
 - [Capacity and overload](capacity.md)
 - [The cost of a transfer with many clients](call-cost.md)

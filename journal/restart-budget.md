@@ -101,7 +101,7 @@ Two builds in between then ran `sessions-restart` side by side on those two sets
 
 ## Other rows at full size
 
-Each is one run of 3ae2f8cb, alone on 32 cores. None had a violation. [The manual](../docs/performance.md#restarts-and-failover) has their stalls and waits.
+Each is one run of 3ae2f8cb, alone on 32 cores. None had a violation. Their longest stalls were 0.19, 0.20, 0.26 and 3.5 s, and their longest waits 0.24, 0.24, 5.8 and 9.7 s.
 
 | Row | Steal, s | Finding |
 | --- | --- | --- |

@@ -1,4 +1,4 @@
-# Where the time goes in 0.6.0
+# Where the time goes in development builds of 0.6.0
 
 554e6ec7 (0.6.0), b744f0d5 (0.5.0) and the [model](../benchmarks/model/README.md) alternated three times on one otherwise idle virtual machine with 32 AMD EPYC cores and Java 17.
 Each run had a new cluster of five nodes, 40 shards and a million accounts, and was timed for 10 s after a 10 s warm-up. So the code may not have been fully compiled, and no run shows a sustained capacity.
@@ -123,10 +123,17 @@ In `production`, [the queues of the peers' I/O threads](packets-per-transfer.md#
 ## The last series
 
 3ae2f8cb, 1e01aa45 and the model alternated three times on another machine of the same kind, with the same commands. No run failed or was discarded, and no release had a violation or an election.
-[The manual](../docs/performance.md#peak-workload) has the waits and the server cores. **No goal is met, and 3ae2f8cb had a higher p50 and p99 than 1e01aa45 in every round of both rows.**
+**No goal is met, and 3ae2f8cb had a higher p50 and p99 than 1e01aa45 in every round of both rows.**
 
 | | `production` | `peak` |
 | --- | --- | --- |
+| p50: 3ae2f8cb | 3.9, 3.3, 3.4 | 2.41, 1.43, 1.69 |
+| p50: 1e01aa45 | 3.6, 2.8, 2.3 | 1.29, 1.22, 1.36 |
+| p50: the model | 0.86, 0.79, 0.78 | 0.82, 0.83, 0.85 |
+| p99; p99.9: 3ae2f8cb | 9.5, 7.8, 8.0; 14, 13, 12 | 9.8, 6.8, 8.0; 14, 13, 12 |
+| p99; p99.9: 1e01aa45 | 8.8, 6.6, 5.7; 14, 11, 12 | 6.3, 4.8, 6.6; 10, 9.8, 12 |
+| p99; p99.9: the model | 1.3, 1.1, 1.2; 1.5, 1.3, 1.8 | 1.3, 1.2, 1.2; 1.5, 1.5, 1.3 |
+| server cores: 3ae2f8cb; 1e01aa45 | 17.5; 7.4 | 12.0; 7.3 |
 | steal: 3ae2f8cb | **11**, 1.1, 2.1 | **23**, 0.4, 0.5 |
 | steal: 1e01aa45 | **6.6**, 3.2, 0.2 | 0.6, 0.4, 2.6 |
 | steal: the model | 0.2, 0.1, 0.1 | 0.1, 0.1, 0.1 |
