@@ -92,7 +92,7 @@ has room for that shard. `UnevenLoadScenarioTest` runs it with a slow node, a ba
 
 ## What remains
 
-- That a healthy cluster at 25,000 transfers/s moves no leader in ten minutes has not been measured.
+- **A healthy cluster at 25,000 transfers/s made 7 leader transfers in ten minutes, where the goal is none.** It held no election. At least four were handovers, in two episodes. That is one run of 59113b56 on 12 processors, while other clusters with up to 90,000 transfers/s used the same disk for most of the time.
 - A few clients that send large batches may never have 256 calls waiting, and then no leader moves.
 - Credits are not counted in a shard's rate, so a hot payee's shard stays, and its node's other shards leave.
 - A shard that has most of its node's load stays on a node that was slow before that load began, unless another node has led more.

@@ -107,7 +107,7 @@ Each is one run of 3ae2f8cb, alone on 32 cores. None had a violation. Their long
 | --- | --- | --- |
 | `kill-two` | 5.7 | p99 was 150 ms in the second of the kill, and 101 ms two seconds after the return |
 | `busy-pause` | 17 | The median second's p99 was 24 ms before the pause, and 37 ms during it |
-| `busy-kill` | 5.9 | Four nodes carried the 200,000/s with a p99 of 54 ms. **From 3 s after the fifth had returned, commits fell to 96,000 to 130,000/s for 6 s**, and p99 rose to 5.7 s. That is not traced |
+| `busy-kill` | 5.9 | Four nodes carried the 200,000/s with a p99 of 54 ms. **From 3 s after the fifth had returned, commits fell to 96,000 to 130,000/s for 6 s**, and p99 rose to 5.7 s. [A later run](bugs/returning-node-concentrates-leaders.md) traced that |
 | `busy-restart` | 56 | The median shard's backlog lasted 10.3 s and the last one's 13.5 s, within the goal of twice the median |
 | `large-restart` | | No result: the run was terminated at a timeout of 300 s, in an unknown phase |
 

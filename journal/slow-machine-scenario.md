@@ -35,4 +35,6 @@ Four fifths of a backlogged node's rate now count too, so such a shard leaves on
 On c0cd6fc8, the trial script passed three times in each mode, on 18 processors. The median second's p99 was 71, 52 and 66 ms at 90,000 transfers/s, and 73, 93 and 78 with distant nodes, where no leader had moved at the end.
 In the local mode, p99 peaked at 183, 792 and 873 ms, and was 60, 73 and 84 in the fourth second, against 37 to 88 in the four seconds before the fault. Later seconds still reached 329, 652 and 381, so twice the control's p99 is not held throughout.
 
+On 59113b56, the script again passed three times in a row in each mode, on 18 processors beside another cluster. The figure was 49, 47 and 42 ms, and 54 in each run with distant nodes.
+
 Open: to fail on any machine, the scenario should also confine the slow node to one processor, which needs the node's own thread affinity turned off.

@@ -325,6 +325,7 @@ Each entry says how a bug was found, what caused it, and which test shows the fi
 - [Reads of a hot balance took several round trips, and filled their window](hot-balance-reads-fill-their-window.md)
 - [A burst of large messages exhausted a small heap](pair-windows-exhaust-the-heap.md)
 - [A slow disk exhausted a follower's heap](slow-disk-exhausts-follower-heap.md)
+- [After a node's return, one peer led 33 of 41 shards](returning-node-concentrates-leaders.md), which is not fixed
 - [The checks of queries stalled writes](query-checks-stall-writes.md)
 - [A query returned another caller's result](reused-query-result.md)
 - [Partly open: three ways in which one caller affected others](shared-resources.md)
