@@ -1,6 +1,6 @@
 # Checking 0.6.0 from outside
 
-A model that wrote none of the product checked **59113b56**, the last commit that changes code. The runs had 16 processors of a 32-core machine, whose other processors ran the simulator and `chaos`.
+A model that wrote none of the product checked **59113b56**, the last commit that changes the product. The runs had 16 processors of a 32-core machine, whose other processors ran the simulator and `chaos`.
 No run on processes had a wrong answer or a loss that is not a [known issue](../docs/known-issues.md). One script exceeded the 5 s limit, and one of three promise checks found two reads with an overdue hold. Both are now listed there.
 
 ## The promises, and their checks
@@ -61,10 +61,10 @@ Of the other 317, **314 passed, one failed, and two ended in their set-up.** `re
 | Script | Failure | Cause |
 | --- | --- | --- |
 | `uniform-link-delay` | **A stall of 6.5 s** | [Open](#a-second-election-at-600-ms) |
-| `diverged-leader-delivers-wrong-message` | Set-up: another node leads | The logs show that the transfer had ended about 70 ms before. The script reads the nodes' status at once, and that is published only at intervals. A second run ended the same way. A copy that waits for the leader kept the promise three times |
+| `diverged-leader-delivers-wrong-message` | Set-up: another node leads | The logs show that the transfer had ended about 70 ms before. The script reads the nodes' status at once, and that is published only at intervals. A second run ended the same way. It now waits for the leader, and so kept the promise three times |
 | `uncommitted-tail-reported-as-lost-history` | Set-up: no uncommitted tail | Of two concurrent deposits to a leader whose followers are paused, the WAL lacked one in 11 of 24 trials, and in 3 of 12 with 0.5.0. Neither was acknowledged. Why it is missing was not traced. A second run got past the set-up, and kept the promise |
 
-Both committed scripts still have their race.
+The last script still has its race.
 
 ### A second election at 600 ms
 
@@ -103,7 +103,8 @@ All 15 `chaos` scenarios passed on 59113b56 [at full size](fault-scenarios.md), 
 
 ## Seeds and seeded bugs
 
-On 59113b56, the default seeds 1 to 100,000 had no failure. Earlier commits had these:
+On 59113b56, the default seeds 1 to 100,000 had no failure, and reached every rare state. The slowest resumed writes after 4.8 s. All 276 seeded bugs were caught.
+The first 5,000 seeds of `ledger`, 1,000 each of `generations` and `rollback`, 300 of `archive` and 200 of `chaos` passed too. Seed 6357 of `chaos` still fails there. Earlier commits had these:
 
 | Mix | Seeds, on several builds | Failures |
 | --- | --- | --- |
