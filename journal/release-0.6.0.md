@@ -97,10 +97,29 @@ A path that is over 25% worse than in 0.5.0 counts as a regression, and is in bo
 
 The host withheld 169 s from 0.6.0's `other-paths.py` and 3 s from 0.5.0's, and under 14 s from the other runs. In the side-by-side run, the compilers took half of an idle node's time for 90 s in both releases.
 **The wait beside a flood of old Resolves is a regression**, which [two more series](low-load-latency.md#beside-a-flood-of-old-resolves) confirmed without finding its cause.
-So are [the waits of reads and lookups at low rates](paths-against-0.5.0.md#result) while [the nodes do not poll](low-load-latency.md#what-stands-in-the-way). That entry also has HTTP and a hot payer, of whose capacities none is 25% lower.
 
-**200 processes with 200 shards failed in both releases**, in one run each after a warm-up of 10 s. 0.5.0 stalled two shards for 5.1 s and answered status late 38 times, with 152 s of steal. 0.6.0 stalled six for about 5.6 s.
-Earlier releases were [measured with 40 shards](scale.md), as the row `200-processes` now is.
+The next rows are of 59113b56, on another machine of the same kind, again one run each. The host withheld 21 s from the two backups, 39 s from the paths, and about 95 s from each run of 200 processes.
+
+| path and command | measure | 0.5.0 | 0.6.0 |
+| --- | --- | --- | --- |
+| `backup-at-peak.sh`, cut to one run timed for 8 s | the writes' p50; p99 during a backup | 3.1; 15 | 3.0; 13 |
+| 12.8 million records, nearly all the accounts' deposits | seconds to back up; to restore | 2.7; 4.9 | 3.2; 5.9 |
+| | restored MB | 524 | **686** |
+| `paths.sh`, 1.3 s per phase: a hot payer | thousands/s; p50 just after that; p50 in a steady state | 99; 2.0; 1.5 | 148; 2.3; 1.4 |
+| balances | | 399; 0.49; 0.57 | 947; **0.88**; 0.39 |
+| Java lookups | | 39; 1.2; 1.2 | 87; **2.0**; 0.96 |
+| HTTP transfers | | 26; 2.3; 1.8 | 26; **3.3**; 1.7 |
+| HTTP lookups of postings | | 77; 0.86; 0.85 | 62; **2.7**; **1.3** |
+| `targets.py 200-processes --short`, 10 s after 20 s | p50; p99.9 | 310; 1,029 | **939; 2,779** |
+| | elections | 11 | **31** |
+
+In a steady state, only the median of the HTTP lookup, which now returns the record, is longer than in 0.5.0. Its p99 and that of balances are also longer: 6.4 against 3.3 ms, and 4.6 against 3.1. After a saturation, [the nodes do not poll](low-load-latency.md#what-stands-in-the-way) for 5 s.
+[Three earlier runs](paths-against-0.5.0.md#result) had HTTP transfers at 62,000 to 75,000/s in both releases, later in the script.
+
+**200 processes are a regression, and it is not traced.** Both releases are far from [the 30 ms of 0.3.0](scale.md), and the run of 0.6.0 failed: its client refused transfers, and two nodes left status unanswered for 1.02 and 1.25 s.
+With 200 shards instead of 40 and a warm-up of 10 s, both releases failed. 0.5.0 stalled two shards for 5.1 s and answered status late 38 times, with 152 s of steal. 62b2266b had six stalls, of which the two printed lasted 5.6 s.
+
+The peers were not run again for this release, nor were the replay of the log and old Resolves beside peak writes.
 
 ## The goals
 
@@ -113,7 +132,7 @@ Figures without a link are from above. The others are mostly single runs of deve
 | `production`: p50 2.5 times the model's, and p99.9 4 times | 12; 29 | **3.5; 7.3** | Four round trips where the model has two. Replication alone takes 1.5 times the model's wait, and the goal leaves 2.1 ms. Each hop [waits in the queues](packets-per-transfer.md#what-stands-in-the-way) of a loop that is 80% busy and of the peers' I/O thread; [no variant](low-load-latency.md#the-main-job) of polling or pacing gained |
 | `peak`: 1.5 and 2 times | 1.7; 4.3 | **1.6; 3.9** | Replication alone takes the model's wait at p50, and nearly twice the model's at p99. Confirmation and the client add up to 1 ms each at p99 |
 | `production` on five 4-core machines: p50 3 times, and twice with leader routing | 9.5 | **4.1**; leader routing was not run | [Each of the four round trips takes 3 to 7 ms](packets-per-transfer.md#on-five-4-core-machines), with as much time in the kernel as in the product |
-| 500,000 keyed transfers/s with a p99 of 20 ms for 60 s | under 150,000 | **a p99 of 26 ms at 200,000/s** | [Five replicas share one disk](keyed-capacity.md#what-stands-in-the-way) of 1.0 GB/s, and the goal needs 1.7. Without a disk, p99 was 39 ms at 500,000/s |
+| 500,000 keyed transfers/s with a p99 of 20 ms for 60 s | under 150,000 | **a p99 of 30 ms at 200,000/s**, in one run of 59113b56 on five shards. Replication took 25 of those ms, while the loops waited for input for 37% of the time | [Five replicas share one disk](keyed-capacity.md#what-stands-in-the-way) of 1.0 GB/s, and the goal needs 1.7. Without a disk, p99 was 39 ms at 500,000/s |
 | 1,000,000/s with sessions | under 400,000 | **32 ms at 350,000/s** | The same disk, where the goal needs 2.2 GB/s. Without it, 600,000/s had 16 ms |
 | 3,000 bytes allocated per keyed transfer | 19,600 | **5,400 to 6,500** | [The log caches and the copies out of socket buffers](keyed-allocation.md#what-remains) take 2,600. Removing them was not tried, since the collector takes 1% of the processor time |
 
@@ -121,13 +140,15 @@ Figures without a link are from above. The others are mostly single runs of deve
 
 | goal | reached | what stands in the way |
 | --- | --- | --- |
-| with one node at half speed, twice the control's p99 within 3 s | **not throughout:** [60 to 84 ms in the fourth second](slow-machine-scenario.md), against 37 to 88 before, but later seconds reached 650 | [A slow node still forwards, and one step can overload its target](leaders-follow-backlog.md#what-remains). The later peaks are not traced |
+| with one node at half speed, twice the control's p99 within 3 s | **not throughout:** [60 to 84 ms in the fourth second](slow-machine-scenario.md), against 37 to 88 before, but later seconds reached 650 | [A slow node still forwards, and one step can overload its target](leaders-follow-backlog.md#what-remains). The later peaks are not traced. On 59113b56, the trial script passed three times in each mode, with 42 to 54 ms |
+| a healthy cluster moves no leader in ten minutes | **[7 transfers](leaders-follow-backlog.md#what-remains)** and no election | Not separated from the other clusters on that disk |
 | at twice the capacity, 90% of it, and normal waits 1 s later | [92% in the median run, 68% in the worst; **1 to 3 s**](client-overload.md#measurements) | An overload differs from a burst only after 2 s, whose backlog is served first, and a node's window holds about half a second |
 | after a restart of all nodes, a first commit in 2.5 s, and never over 5 s | **3.8 to 4.2 s** on 8 cores. **Over 5 s** in [one of six runs of random faults](restart-regression.md#results), and [on nine machines](national-run.md#a-kill-and-a-restart-at-two-thirds-of-the-rate) with 111 million accounts each | [Cold code](restart-regression.md#what-stands-in-the-way): the last election ends after 3 s. Large states are loaded, not mapped |
 | no shard's backlog lasts twice the median's | met: [13.5 s against 10.3](restart-budget.md#other-rows-at-full-size) | |
 | that restart in 3 s with 200 million accounts on a node | **no result**: the only run [timed out](restart-budget.md#other-rows-at-full-size) | [120 million take 1.6 s or more to load](restart.md), which suggests 3.5 s in all |
 | a longest wait of 50 ms at `fleet-kill` | **156 ms** | [A killed process's sockets close after 33 to 58 ms](failover.md#options), and the first failure runs code that the compiler had left out |
-| 2,000 shards: twice the p50 of 40, and 100 MiB of heap when empty | **p50 218 ms**; 66 MiB | [Nearly every transfer has an entry of its own](idle-shards.md#2000-busy-shards), which saturates the loops. Only fewer Raft groups than shards would change that |
+| the return of a killed node at 200,000 keyed transfers/s delays no transfer for seconds | **waits of 3.8 s** on 59113b56 | [One peer gets the leaders of two others](bugs/returning-node-concentrates-leaders.md) |
+| 2,000 shards: twice the p50 of 40, and 100 MiB of heap when empty | **p50 218 ms**; 66 MiB. The one run of 59113b56 had no result within its timeout of 100 s | [Nearly every transfer has an entry of its own](idle-shards.md#2000-busy-shards), which saturates the loops. Only fewer Raft groups than shards would change that |
 
 ### Age
 
